@@ -26,6 +26,9 @@ linters:
           list-mode: lax
           allow: [prearm/internal/core]
           deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+        shard-parts:
+          files: ["**/internal/core/{availability,deposit,directive,earnings,extract,filing,logbook,metering,moves,proof,roster}/**"]
+          deny: [{pkg: prearm/internal/core/shard, desc: a shard is made of these packages and passes them what they need}]
         sys:
           files: ["**/internal/sys/**", "!$test"]
           list-mode: lax

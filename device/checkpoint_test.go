@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -77,7 +77,7 @@ func TestACheckpointNeverCountsAheadPastTheRating(t *testing.T) {
 	r.run(300*time.Millisecond, plan.Full)
 	for range 40 {
 		r.run(SamplePeriod, plan.Full)
-		if report := r.Checkpoint(r.now).Reports[0]; report.Energy == 0 || shard.ClampReport(&report, r.config.Rating) {
+		if report := r.Checkpoint(r.now).Reports[0]; report.Energy == 0 || filing.ClampReport(&report, r.config.Rating) {
 			t.Fatalf("after %v its energy is nothing, or more than its rating allows: %+v", report.Duration, report)
 		}
 	}

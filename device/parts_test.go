@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -24,9 +25,9 @@ func (h *served) wobble(d time.Duration) (gave []unit.Watts) {
 
 // joined returns the last report that was stored, as settlement reads it.
 func (h *served) joined() checkin.Report {
-	x := shard.Extract{Reports: []shard.Filed{{Report: h.stored[len(h.stored)-1]}}}
+	x := extract.Extract{Reports: []filing.Filed{{Report: h.stored[len(h.stored)-1]}}}
 	for _, part := range h.parts {
-		x.Parts = append(x.Parts, shard.Filed{Report: part})
+		x.Parts = append(x.Parts, filing.Filed{Report: part})
 	}
 	x.JoinParts()
 	return x.Reports[0].Report
@@ -112,11 +113,11 @@ func TestAPartCostsQuotaOnceHoweverOftenItIsResent(t *testing.T) {
 		if reply, _ := h.ask(q); !reply.PartSaved {
 			break
 		}
-		if size := h.storedBytes(); len(h.parts) != int(sequence) || size > shard.QuotaBurst {
+		if size := h.storedBytes(); len(h.parts) != int(sequence) || size > filing.QuotaBurst {
 			t.Fatalf("%d parts were stored as %d, in %d bytes", sequence, len(h.parts), size)
 		}
 	}
-	if size := h.storedBytes(); size < shard.QuotaBurst*9/10 {
+	if size := h.storedBytes(); size < filing.QuotaBurst*9/10 {
 		t.Errorf("a part was refused after only %d bytes", size)
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"prearm/internal/agent/flash"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -34,8 +37,8 @@ func newServed(t *testing.T) *served {
 	h := &served{rig: newRig(1), t: t, shard: shard.New(1), id: checkin.Place("home", []shard.ID{1})}
 	h.sent = func(Send, int) { h.asking = !h.offline }
 	h.commit(shard.Entry{
-		Assignment: shard.Assignment{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},
-		Order:      &shard.Order{Enroll: []shard.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}}},
+		Assignment: directive.Assignment{Revision: 1, Share: 2000, Devices: 1, Terms: contract.NewTerms(contract.Droop, 2*time.Minute, 15*time.Minute)},
+		Order:      &directive.Order{Enroll: []roster.Applicant{{ID: h.id, Name: "home", Rating: h.config.Rating}}},
 	})
 	h.bootFrom(nil)
 	return h
@@ -57,7 +60,7 @@ func (h *served) commit(e shard.Entry) shard.Outcome {
 // ask serves one request as a gateway would, and reports whether it is answered.
 func (h *served) ask(q checkin.Request) (reply checkin.Reply, answered bool) {
 	out := h.commit(shard.Entry{CheckIns: shard.Batch{}.Append(h.id, q.Append(nil))})
-	must(shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
+	must(deposit.Read(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
 		kept := *r
 		kept.Power = append([]checkin.Breakpoint(nil), r.Power...)
 		if kept.Partial {

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -240,9 +241,9 @@ func TestAReportThatIsDatedAgainIsWithdrawnFromItsWrongDate(t *testing.T) {
 	crossing := h.misdated()
 	h.ask(h.request)
 	h.wantStoredAfterTheft(crossing)
-	x := shard.Extract{Reports: []shard.Filed{{Index: 1, Report: h.stored[0]}, {Index: 2, Report: h.stored[1]}}}
+	x := extract.Extract{Reports: []filing.Filed{{Index: 1, Report: h.stored[0]}, {Index: 2, Report: h.stored[1]}}}
 	for _, part := range h.parts {
-		x.Parts = append(x.Parts, shard.Filed{Index: 2, Report: part})
+		x.Parts = append(x.Parts, filing.Filed{Index: 2, Report: part})
 	}
 	if x.JoinParts(); len(x.Reports) != 1 || x.Reports[0].Index != 2 {
 		t.Errorf("a reader is left with %+v", x.Reports)

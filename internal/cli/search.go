@@ -10,7 +10,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
-	"prearm/internal/core/shard"
+	"prearm/internal/core/roster"
 )
 
 const rosterPage = 10_000
@@ -44,7 +44,7 @@ device's id, name, region and state, when it was enrolled, why it offers nothing
 	flags.BoolVar(&filter.Unproved, "unproved", false, "only those whose last reports could not be proved, and so are not saved")
 	flags.IntVar(&filter.Limit, "limit", 0, "list one page of at most `N`, and say how to get the next")
 	flags.StringVar(&filter.After, "after", "", "start where the last page said")
-	for flag, names := range map[string][]string{"state": shard.StateNames[1:], "cause": shard.CauseNames[1:]} {
+	for flag, names := range map[string][]string{"state": roster.StateNames[1:], "cause": roster.CauseNames[1:]} {
 		cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)))
 	}
 	return cmd

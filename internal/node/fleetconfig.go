@@ -11,6 +11,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/core/agreement"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
@@ -235,7 +236,7 @@ func (n *Node) deliverOffers(node mesh.NodeID, due <-chan []*signedOffer) {
 }
 
 // assignment returns what is asked of a shard now, by the fleet config and its schedule.
-func (n *Node) assignment(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) shard.Assignment {
+func (n *Node) assignment(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) directive.Assignment {
 	clocks := n.mesh.Clocks()
 	return n.fleetConfig.Load().AssignmentBeside(id, fleet.NowBy(clocks.Cluster, clocks.MeterHeld), lastKnown)
 }

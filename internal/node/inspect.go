@@ -10,8 +10,8 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/deposit"
 	"prearm/internal/core/format"
-	"prearm/internal/core/shard"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/node/shardserver"
 	"prearm/protocol/checkin"
@@ -54,7 +54,7 @@ func inspect(logs multiraft.Reader, build format.Build, history *archive.Archive
 	}
 	logged := func(device checkin.DeviceID, number checkin.ReportNumber) { visit(device, number, 0) }
 	return errors.Join(
-		history.Shelf(g).Deposits(0, math.MaxUint64, func(b archive.Deposit) error { return shard.ReadDeposit(b.Data, each) }),
+		history.Shelf(g).Deposits(0, math.MaxUint64, func(b archive.Deposit) error { return deposit.Read(b.Data, each) }),
 		logs.Entries(g, func(_ uint64, entry []byte) error { return shardserver.ReportsIn(build, entry, logged) }),
 	)
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"prearm/api"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/protocol/checkin"
@@ -31,8 +33,8 @@ func (b bench) restoredFrom(asked *node.Node, old []*node.Node) []*node.Node {
 func TestARestoreClaimsTheNameOfEveryDevice(t *testing.T) {
 	onBench(t, func(b bench) {
 		old := b.start("/first", "a b c d e f")
-		home := shard.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
-		b.must(old[0].ShardServer().Deliver(b.Context(), 1, shard.Order{Enroll: shard.Applicants{home}}))
+		home := roster.Applicant{ID: checkin.Place("home", []shard.ID{1}), Name: "home", Rating: 1000, PublicKey: checkin.PublicKey{1}}
+		b.must(old[0].ShardServer().Deliver(b.Context(), 1, directive.Order{Enroll: roster.Applicants{home}}))
 		nodes := b.restoredFrom(old[0], old)
 		key := fleet.KeyOf("home")
 		taken, err := nodes[0].FleetServer().Taken(b.Context(), fleet.Names{"elsewhere": {key}})

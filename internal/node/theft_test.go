@@ -23,7 +23,9 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/internal/node/backup"
@@ -283,7 +285,7 @@ func TestAStolenNodeCanNeitherRevokeADeviceNorAcceptALoss(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		thief := b.impostor("f")
 		leader, _ := nodes[0].Host().Leader(1)
-		device, err := cbor.Marshal(shard.Order{Revoke: []shard.Revoked{{Device: checkin.Place("home", []shard.ID{1})}}})
+		device, err := cbor.Marshal(directive.Order{Revoke: []roster.Revoked{{Device: checkin.Place("home", []shard.ID{1})}}})
 		b.must(err)
 		reply, err := thief.Call(b.Context(), leader, "leader.shard/order", wire.Bytes(wire.Uint(nil, 1), device))
 		if err != nil || !bytes.Contains(reply, []byte("only the fleet group's leader")) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -19,7 +20,7 @@ import (
 // A Fact is an order that a shard has obeyed. Its Place and its Obeyed say when.
 type Fact struct {
 	Shard shard.ID
-	shard.Order
+	directive.Order
 	// Retagged are the devices whose tags it replaced. The tags themselves are in no page.
 	Retagged Devices `json:",omitempty"`
 }
@@ -49,7 +50,7 @@ func (a *Annals) Add(f Fact) {
 			a.untag(id, func(device checkin.DeviceID) bool { _, found := slices.BinarySearch(forgotten, device); return found })
 		}
 	}
-	lasting, tags := f.Lasting()
+	lasting, tags := f.Lasting(shard.Retag)
 	filed := Fact{Shard: f.Shard, Order: lasting}
 	if f.Edit != nil && f.Edit.Retag {
 		filed.Retagged = slices.Sorted(maps.Keys(tags))

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
@@ -16,7 +18,7 @@ const maxResaved = 1 << 20
 
 // A Tagging is the devices whose tags in a shard are still those that one order gave them.
 type Tagging struct {
-	Place   shard.Place
+	Place   directive.Place
 	Tags    string
 	Devices Devices
 }
@@ -91,17 +93,17 @@ func (a *Annals) keepResaved(f Fact) {
 // An Erasable is what a page lacks of one order.
 type Erasable struct {
 	tags   map[checkin.DeviceID]string
-	resave shard.Resaving
+	resave filing.Resaving
 }
 
-func (e Erasable) restore(o shard.Order) shard.Order {
+func (e Erasable) restore(o directive.Order) directive.Order {
 	o.Resave = e.resave
-	return o.Tagged(e.tags)
+	return o.Tagged(e.tags, shard.Retag)
 }
 
 // ErasableOf returns those of a shard, by their places.
-func (a *Annals) ErasableOf(id shard.ID) map[shard.Place]Erasable {
-	all := make(map[shard.Place]Erasable)
+func (a *Annals) ErasableOf(id shard.ID) map[directive.Place]Erasable {
+	all := make(map[directive.Place]Erasable)
 	for _, t := range a.Tags[id] {
 		if all[t.Place].tags == nil {
 			all[t.Place] = Erasable{tags: make(map[checkin.DeviceID]string)}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/moves"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -20,7 +22,7 @@ import (
 const replayWithin = 7 * 24 * time.Hour
 
 // Lately returns the forgotten times whose moves may still be made again.
-func Lately(past shard.Past, now unit.UTC) shard.Past {
+func Lately(past logbook.Past, now unit.UTC) logbook.Past {
 	return slices.DeleteFunc(slices.Clone(past), func(r timeline.Range) bool { return now.Sub(r.To) >= replayWithin })
 }
 
@@ -39,7 +41,7 @@ type Itinerary struct {
 type Itineraries map[checkin.DeviceID]Itinerary
 
 // Add gives each move of a forgotten time to those of its devices that have not had it. It returns how many legs that adds.
-func (all *Itineraries) Add(moves []Move, forgotten shard.Past) (added int) {
+func (all *Itineraries) Add(moves []Move, forgotten logbook.Past) (added int) {
 	for _, m := range moves {
 		if !slices.ContainsFunc(forgotten, func(r timeline.Range) bool { return r.From < m.At && m.At < r.To }) {
 			continue
@@ -72,8 +74,8 @@ func (all Itineraries) Unfinished() []checkin.DeviceID {
 
 // Follow takes each device that is at rest one step on. It returns their new routes, and the dates to tell
 // each shard. A leg waits for its region to be added again.
-func (all Itineraries) Follow(t topology.Topology) (routes []topology.Route, dates map[shard.ID][]shard.Arrival) {
-	dates = make(map[shard.ID][]shard.Arrival)
+func (all Itineraries) Follow(t topology.Topology) (routes []topology.Route, dates map[shard.ID][]moves.Arrival) {
+	dates = make(map[shard.ID][]moves.Arrival)
 	for _, id := range all.Unfinished() {
 		own, r := all[id], t.Routes.Of(id)
 		for r.To == 0 && len(own.Legs) > 0 {
@@ -81,12 +83,12 @@ func (all Itineraries) Follow(t topology.Topology) (routes []topology.Route, dat
 			region, _ := t.Region(leg.Region)
 			if slices.Contains(region.Shards, r.At) {
 				if own.Legs, own.Begun = own.Legs[1:], false; leg.Dated {
-					dates[r.At] = append(dates[r.At], shard.Arrival{Device: id, At: leg.At})
+					dates[r.At] = append(dates[r.At], moves.Arrival{Device: id, At: leg.At})
 				}
 				continue
 			}
 			if own.Begun { // it is revoked, or not enrolled; if it is enrolled again, the copy can be read again
-				own, dates[r.At] = Itinerary{}, append(dates[r.At], shard.Arrival{Device: id, At: leg.At, Missed: true})
+				own, dates[r.At] = Itinerary{}, append(dates[r.At], moves.Arrival{Device: id, At: leg.At, Missed: true})
 			} else if next, moves := t.RouteTo(region, id); moves && len(t.Routes)+len(routes) < topology.MaxRoutes {
 				own.Begun, routes = true, append(routes, next)
 			}

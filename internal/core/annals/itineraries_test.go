@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"prearm/api/topology"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/moves"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -13,13 +15,13 @@ import (
 func TestALegWaitsForItsRegionToBeAddedAgain(t *testing.T) {
 	const home = 1<<48 | 7
 	move := func(l Leg) Move { return Move{Devices: []checkin.DeviceID{home}, Leg: l} }
-	moves, forgotten := []Move{move(Leg{"coast", 5, true}), move(Leg{"hill", 20, true}), move(Leg{"north", 30, true})}, shard.Past{{From: 10, To: 40}}
+	made, forgotten := []Move{move(Leg{"coast", 5, true}), move(Leg{"hill", 20, true}), move(Leg{"north", 30, true})}, logbook.Past{{From: 10, To: 40}}
 	var all Itineraries
-	if first, again := all.Add(moves, forgotten), all.Add(moves, forgotten); first != 2 || again != 0 {
+	if first, again := all.Add(made, forgotten), all.Add(made, forgotten); first != 2 || again != 0 {
 		t.Fatalf("the copy adds %d legs, and then %d", first, again)
 	}
 	layout := topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}
-	step := func(to shard.ID, want map[shard.ID][]shard.Arrival) {
+	step := func(to shard.ID, want map[shard.ID][]moves.Arrival) {
 		t.Helper()
 		routes, dates := all.Follow(layout)
 		if len(routes) != min(int(to), 1) || to != 0 && routes[0].To != to || !reflect.DeepEqual(dates, want) {
@@ -30,11 +32,11 @@ func TestALegWaitsForItsRegionToBeAddedAgain(t *testing.T) {
 			layout.Routes = layout.Routes.With(r)
 		}
 	}
-	step(0, map[shard.ID][]shard.Arrival{})
+	step(0, map[shard.ID][]moves.Arrival{})
 	layout.Regions = append(layout.Regions, topology.Region{Name: "hill", Shards: []shard.ID{2}})
-	step(2, map[shard.ID][]shard.Arrival{})
-	step(1, map[shard.ID][]shard.Arrival{2: {{Device: home, At: 20}}})
-	step(0, map[shard.ID][]shard.Arrival{1: {{Device: home, At: 30}}})
+	step(2, map[shard.ID][]moves.Arrival{})
+	step(1, map[shard.ID][]moves.Arrival{2: {{Device: home, At: 20}}})
+	step(0, map[shard.ID][]moves.Arrival{1: {{Device: home, At: 30}}})
 	if left := all.Unfinished(); len(left) > 0 {
 		t.Errorf("%v have legs left", left)
 	}

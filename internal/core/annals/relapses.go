@@ -3,7 +3,7 @@ package annals
 import (
 	"slices"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/logbook"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
 )
@@ -13,7 +13,7 @@ import (
 
 // NoteRecoveries takes the earlier recoveries in a copy of the audit log, and the replays among its moves, which
 // [Itineraries.Add] has had. It reports whether any was news.
-func (a *Annals) NoteRecoveries(recoveries []unit.UTC, moves []Move, forgotten shard.Past) (news bool) {
+func (a *Annals) NoteRecoveries(recoveries []unit.UTC, moves []Move, forgotten logbook.Past) (news bool) {
 	for _, at := range recoveries {
 		if slices.ContainsFunc(forgotten, func(r timeline.Range) bool { return at < r.To }) && !slices.Contains(a.Recoveries, at) {
 			a.Recoveries, news = append(a.Recoveries, at), true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 )
 
@@ -14,16 +15,16 @@ type Replay struct {
 	// Facts is how many it has had. Format 3 kept only its latest, so some numbers may have no page.
 	Facts uint64
 	// Erasable is [Annals.ErasableOf].
-	Erasable map[shard.Place]Erasable
+	Erasable map[directive.Place]Erasable
 	// First returns the first page that is filed under a key in a range, both ends included, or nil.
 	First func(from, to int64) ([]byte, error)
 }
 
 // After gives, in order, each fact that follows the shard's last order. It stops when give fails.
-func (r *Replay) After(last shard.Place, give func(shard.Order) error) (err error) {
+func (r *Replay) After(last directive.Place, give func(directive.Order) error) (err error) {
 	// Numbers can go back when an epoch begins, so the cursor is found by its place. Most often the shard has lost nothing.
 	lacks := func(number uint64) bool {
-		var facts []shard.Order
+		var facts []directive.Order
 		if err == nil {
 			facts, err = r.from(number)
 		}
@@ -34,7 +35,7 @@ func (r *Replay) After(last shard.Place, give func(shard.Order) error) (err erro
 	}
 	next := 1 + uint64(sort.Search(int(r.Facts), func(i int) bool { return lacks(uint64(i) + 1) }))
 	for err == nil && next <= r.Facts {
-		var facts []shard.Order
+		var facts []directive.Order
 		if facts, err = r.from(next); len(facts) == 0 {
 			break
 		}
@@ -46,7 +47,7 @@ func (r *Replay) After(last shard.Place, give func(shard.Order) error) (err erro
 }
 
 // from returns the facts from a number on that the first page with any has.
-func (r *Replay) from(number uint64) (facts []shard.Order, _ error) {
+func (r *Replay) from(number uint64) (facts []directive.Order, _ error) {
 	key := Key(r.Shard, number)
 	page, err := r.First(key, key)
 	if err == nil && page == nil {

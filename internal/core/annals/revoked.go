@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
@@ -20,7 +21,7 @@ type Revoked []revocation
 
 type revocation struct {
 	device checkin.DeviceID
-	place  shard.Place
+	place  directive.Place
 }
 
 // Revocations are the lists by shard. They are never changed in place.
@@ -44,7 +45,7 @@ func (all Revocations) With(f Fact) Revocations {
 
 // Shuts returns what tells whether a shard must not answer a device, given its last order; or nil if it may answer all.
 // A shard that lacks more than the list has answers nobody.
-func (list Revoked) Shuts(last shard.Place) func(checkin.DeviceID) bool {
+func (list Revoked) Shuts(last directive.Place) func(checkin.DeviceID) bool {
 	var lacked map[checkin.DeviceID]bool
 	for i := len(list) - 1; i >= 0 && last.Before(list[i].place); i-- {
 		if lacked == nil {
@@ -66,6 +67,8 @@ func (list Revoked) MarshalText() ([]byte, error) {
 // UnmarshalText reads what MarshalText wrote.
 func (list *Revoked) UnmarshalText(text []byte) error {
 	return wire.ReadText(text, func(r *wire.Reader) {
-		*list = wire.ReadList(r, func(r *wire.Reader) revocation { return revocation{checkin.DeviceID(r.Fixed()), shard.ReadPlace(r)} })
+		*list = wire.ReadList(r, func(r *wire.Reader) revocation {
+			return revocation{checkin.DeviceID(r.Fixed()), directive.ReadPlace(r)}
+		})
 	})
 }

@@ -8,8 +8,8 @@ import (
 
 	"prearm/internal/core/annals"
 	"prearm/internal/core/feed"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -45,7 +45,7 @@ func readAll(t testing.TB, r feed.Reader) (items, devices, pages int) {
 func enrolment(n int) []annals.Fact {
 	f := annals.Fact{Shard: 1}
 	for i := range n {
-		f.Enroll = append(f.Enroll, shard.Applicant{ID: checkin.DeviceID(1<<48 | i), Name: fmt.Sprint("c-", i, "/battery"), Rating: 5000})
+		f.Enroll = append(f.Enroll, roster.Applicant{ID: checkin.DeviceID(1<<48 | i), Name: fmt.Sprint("c-", i, "/battery"), Rating: 5000})
 	}
 	return []annals.Fact{f}
 }

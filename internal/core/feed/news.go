@@ -10,8 +10,8 @@ import (
 	"prearm/api"
 	"prearm/internal/core/alarm"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -126,11 +126,11 @@ func ofFact(f *annals.Fact) (news News) {
 	switch e := f.Edit; {
 	case f.Revoke != nil:
 		return ofDevices("revoked", f.Devices())
-	case f.Suspension.Action == shard.Suspend:
+	case f.Suspension.Action == directive.Suspend:
 		return ofDevices("suspended", f.Devices())
-	case f.Suspension.Action == shard.Resume:
+	case f.Suspension.Action == directive.Resume:
 		return ofDevices("resumed", f.Devices())
-	case f.Suspension.Action == shard.ResumeAll:
+	case f.Suspension.Action == directive.ResumeAll:
 		return News{{Type: "devices.all_resumed"}}
 	case e == nil:
 	case e.Remove:

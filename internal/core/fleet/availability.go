@@ -8,6 +8,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/armed"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -62,15 +63,15 @@ func CheckPeriod(span settlement.Span) *Refusal {
 
 // A FloorsQuery is what to ask of the shards about their floors.
 type FloorsQuery struct {
-	shard.Query
+	availability.Query
 	// Regional takes the place of the query's Sold, in the regions that sold a product of their own for any of the time.
-	Regional map[string]shard.SoldTimes `json:",omitempty"`
+	Regional map[string]availability.SoldTimes `json:",omitempty"`
 	// Marks sum up both.
 	Marks []armed.Sold `json:",omitempty"`
 }
 
 // For returns what to ask of one shard.
-func (q FloorsQuery) For(t *topology.Topology, id shard.ID) shard.Query {
+func (q FloorsQuery) For(t *topology.Topology, id shard.ID) availability.Query {
 	region, _ := t.RegionOf(id)
 	if own, found := q.Regional[region.Name]; found {
 		q.Sold = own
@@ -87,10 +88,10 @@ func (q FloorsQuery) SameSales(other FloorsQuery) bool {
 
 // FloorsQuery returns that for the half hours that meet a span.
 func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
-	whole := settlement.Span{From: shard.PeriodOf(span.From), To: shard.PeriodOf(span.To).Add(shard.Period) - 1}
+	whole := settlement.Span{From: availability.PeriodOf(span.From), To: availability.PeriodOf(span.To).Add(availability.Period) - 1}
 	// What a shard counted is dated by its start, which may lie in the half hour before.
-	dated := settlement.Span{From: whole.From.Add(-shard.Period), To: whole.To}
-	q := FloorsQuery{Query: shard.Query{From: whole.From, To: whole.To, Clocks: b.Surroundings(dated).Clocks.Clone()}, Regional: map[string]shard.SoldTimes{}}
+	dated := settlement.Span{From: whole.From.Add(-availability.Period), To: whole.To}
+	q := FloorsQuery{Query: availability.Query{From: whole.From, To: whole.To, Clocks: b.Surroundings(dated).Clocks.Clone()}, Regional: map[string]availability.SoldTimes{}}
 	for s := range b.sold().Between(whole.From, whole.To+1) {
 		q.add(s)
 	}
@@ -99,9 +100,9 @@ func (b *Books) FloorsQuery(span settlement.Span) FloorsQuery {
 
 // add adds the next stretch.
 func (q *FloorsQuery) add(s sales.Stretch) {
-	extended := func(sold shard.SoldTimes, region string) shard.SoldTimes {
+	extended := func(sold availability.SoldTimes, region string) availability.SoldTimes {
 		sale := s.SaleOf(region)
-		next := shard.SoldTime{From: s.From, To: s.To, Product: sale.Product, Sustain: cmp.Or(sale.Endurance, s.Sustain), Scheduled: s.Sustain}
+		next := availability.SoldTime{From: s.From, To: s.To, Product: sale.Product, Sustain: cmp.Or(sale.Endurance, s.Sustain), Scheduled: s.Sustain}
 		if n := len(sold); n > 0 && sold[n-1].Product == next.Product && sold[n-1].Sustain == next.Sustain && sold[n-1].Scheduled == next.Scheduled {
 			sold[n-1].To = s.To
 			return sold

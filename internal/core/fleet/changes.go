@@ -5,6 +5,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/balance"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/format"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -125,7 +126,7 @@ type Publish struct {
 // TimeZone sets the market's.
 type TimeZone struct {
 	Name   string `json:"TimeZone"`
-	Months shard.MonthOffsets
+	Months earnings.MonthOffsets
 }
 
 // Acknowledge says that the actor has seen an alarm.

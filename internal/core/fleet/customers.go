@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -106,8 +107,8 @@ func (s *State) remove(x *Removal, c *Command) (string, *Refusal) {
 	}
 	var ordering Ordering
 	for _, id := range slices.Sorted(maps.Keys(byShard)) {
-		edit := &shard.Edit{Devices: byShard[id], Remove: !x.Return, Return: x.Return}
-		ordering.Orders = append(ordering.Orders, Order{Shard: id, Order: shard.Order{Edit: edit}})
+		edit := &directive.Edit{Devices: byShard[id], Remove: !x.Return, Return: x.Return}
+		ordering.Orders = append(ordering.Orders, Order{Shard: id, Order: directive.Order{Edit: edit}})
 	}
 	if refusal := s.order(&ordering, c); refusal != nil {
 		return "", refusal

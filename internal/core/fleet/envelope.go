@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -44,11 +44,11 @@ func (c *Config) Widest() plan.Envelope {
 // Band returns the band of such a home, by which events are found.
 func (c *Config) Band() plan.Band { return plan.BandOf(c.Widest().Trigger) }
 
-func (c *Config) wideningFor(terms contract.Terms) shard.Widening {
+func (c *Config) wideningFor(terms contract.Terms) directive.Widening {
 	if c.Widening == nil {
-		return shard.Widening{}
+		return directive.Widening{}
 	}
-	w := shard.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope}
+	w := directive.Widening{Signed: c.Widening.Signed, Issued: c.Widening.Issued, Needed: terms.Widen(c.Envelope) != c.Envelope}
 	for _, earlier := range slices.Backward(c.Widening.Earlier) {
 		if e := earlier.Apply(c.Envelope); terms.Widen(e) == e {
 			w.Enough = earlier.Issued

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -75,12 +76,12 @@ func (held Stranded) fellTo(next Stranded) bool {
 	return false
 }
 
-// falling returns a shard's [shard.Assignment.Falling]. least is the least that its region's share will be in the next two leases.
+// falling returns a shard's [directive.Assignment.Falling]. least is the least that its region's share will be in the next two leases.
 func (c *Config) falling(r topology.Region, id shard.ID, terms contract.Terms, least unit.Watts) unit.Watts {
-	var own shard.Assignment
+	var own directive.Assignment
 	budgets := make([]unit.Watts, len(r.Shards))
 	for i, sibling := range r.Shards {
-		a := shard.Assignment{Terms: terms, Share: c.partOf(r, sibling, c.Rollout.Ordered.Shares[r.Name])}
+		a := directive.Assignment{Terms: terms, Share: c.partOf(r, sibling, c.Rollout.Ordered.Shares[r.Name])}
 		a.Falling = a.Share - c.partOf(r, sibling, least)
 		if budgets[i] = a.FallbackBudget(); sibling == id {
 			own = a

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 )
 
 // A change that its sender has given up may still be on its way: in a proxy, or between two nodes. It must not
@@ -48,7 +48,7 @@ func (x *Ordering) subject() string {
 		return "edits/"
 	case len(x.Orders) == 0 || x.Orders[0].Suspension.Action == 0:
 		return ""
-	case x.Orders[0].Suspension.Action == shard.ResumeAll:
+	case x.Orders[0].Suspension.Action == directive.ResumeAll:
 		return "suspensions/"
 	default:
 		return fmt.Sprintf("suspensions/%v/", x.Orders[0].Suspension.Device)

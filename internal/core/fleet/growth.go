@@ -80,7 +80,7 @@ func (c *Config) Full(r topology.Region, members func(shard.ID) int) bool {
 }
 
 // TokenRosterLimit is the most devices that tokens may enrol in one shard: twice its planned size. The rest, up to
-// [shard.MaxMembers], is kept for the authority, so a stolen token cannot fill a shard.
+// [roster.MaxMembers], is kept for the authority, so a stolen token cannot fill a shard.
 const TokenRosterLimit = 2 * topology.ShardSize
 
 // Sized reports whether a region has just the shards of the size that was stated for it, so that its devices' ids follow

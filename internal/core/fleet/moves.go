@@ -8,6 +8,9 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -76,7 +79,7 @@ func (s *State) move(m *Move, c *Command) (string, *Refusal) {
 func (s *State) followItineraries() {
 	routes, dates := s.Annals.Itineraries.Follow(s.Config.Topology)
 	for _, id := range slices.Sorted(maps.Keys(dates)) {
-		s.queue(Order{Shard: id, Order: shard.Order{Arrivals: dates[id]}})
+		s.queue(Order{Shard: id, Order: directive.Order{Arrivals: dates[id]}})
 	}
 	if routes != nil {
 		s.Config = s.Config.next()
@@ -126,7 +129,7 @@ func (s *State) refuseRoutes(routes topology.Routes) *Refusal {
 
 // enrolsStrangers reports whether the order has an applicant whose id names another shard.
 func (o Order) enrolsStrangers() bool {
-	return slices.ContainsFunc(o.Enroll, func(a shard.Applicant) bool { return a.ID.Shard() != o.Shard })
+	return slices.ContainsFunc(o.Enroll, func(a roster.Applicant) bool { return a.ID.Shard() != o.Shard })
 }
 
 // doubtRoutes has every move checked again. A shard that has forgotten entries may have a device that it had released, or lack one that it had adopted.
@@ -155,7 +158,7 @@ func (s *State) reroute(x *Rerouting, c *Command) (string, *Refusal) {
 
 // misses reports whether an order could fail to reach a device that it names, because that has left its shard.
 func (o *Order) misses(routes topology.Routes) bool {
-	if o.Suspension.Action == shard.ResumeAll {
+	if o.Suspension.Action == directive.ResumeAll {
 		return slices.ContainsFunc(routes, func(r topology.Route) bool { return r.Packed })
 	}
 	return routes != nil && slices.ContainsFunc(o.Devices(), func(id checkin.DeviceID) bool {
@@ -192,7 +195,7 @@ func (s *State) OpenMoves(turn int) []topology.Route {
 }
 
 // Sightings are what shards have of the devices for which they answered.
-type Sightings map[shard.ID]map[checkin.DeviceID]shard.Whereabouts
+type Sightings map[shard.ID]map[checkin.DeviceID]moves.Whereabouts
 
 // cover reports whether all of a route's shards have answered for its device.
 func (seen Sightings) cover(r topology.Route) bool {
@@ -223,7 +226,7 @@ func (w Window) After(open []topology.Route, seen Sightings) Window {
 
 // NextTransfer returns the command that takes each open move one step on, if all of its shards have answered. It reports false if there is no step to take.
 func (c *Config) NextTransfer(open []topology.Route, seen Sightings, window Window) (_ Command, due bool) {
-	p := transferPlan{seen: seen, window: window, transfers: make(map[shard.ID]*shard.Transfer)}
+	p := transferPlan{seen: seen, window: window, transfers: make(map[shard.ID]*moves.Transfer)}
 	x := &Rerouting{Since: c.Rerouted}
 	for _, packed := range []bool{true, false} { // those that no shard serves go first
 		for _, r := range open {
@@ -236,21 +239,21 @@ func (c *Config) NextTransfer(open []topology.Route, seen Sightings, window Wind
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.transfers)) {
-		x.Orders = append(x.Orders, Order{Shard: id, Order: shard.Order{Transfer: p.transfers[id]}})
+		x.Orders = append(x.Orders, Order{Shard: id, Order: directive.Order{Transfer: p.transfers[id]}})
 	}
 	return Command{Change: x}, x.Orders != nil || x.Routes != nil
 }
 
 type transferPlan struct {
 	seen      Sightings
-	transfers map[shard.ID]*shard.Transfer
+	transfers map[shard.ID]*moves.Transfer
 	packed    int
 	window    Window
 }
 
-func (p *transferPlan) of(id shard.ID) *shard.Transfer {
+func (p *transferPlan) of(id shard.ID) *moves.Transfer {
 	if p.transfers[id] == nil {
-		p.transfers[id] = new(shard.Transfer)
+		p.transfers[id] = new(moves.Transfer)
 	}
 	return p.transfers[id]
 }
@@ -263,24 +266,24 @@ func (p *transferPlan) hasRoom() bool {
 
 // step plans one device's next step, and returns its route afterwards. No shard adopts it until every other has let it go.
 func (p *transferPlan) step(r topology.Route) topology.Route {
-	in := func(id shard.ID) shard.Presence { return p.seen[id][r.Device].Presence }
-	if i := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return in(id) == shard.Expelled }); i >= 0 && in(r.To) != shard.Expelled {
+	in := func(id shard.ID) moves.Presence { return p.seen[id][r.Device].Presence }
+	if i := slices.IndexFunc(r.Shards, func(id shard.ID) bool { return in(id) == moves.Expelled }); i >= 0 && in(r.To) != moves.Expelled {
 		r.To = r.Shards[i] // it stays where it was revoked
 	}
 	held := false
 	for _, id := range r.Shards {
 		switch presence := in(id); {
-		case id == r.To, presence == shard.Gone, presence == shard.Absent, presence == shard.Expelled:
+		case id == r.To, presence == moves.Gone, presence == moves.Absent, presence == moves.Expelled:
 			continue
-		case presence == shard.Here:
+		case presence == moves.Here:
 			p.of(id).Leave = append(p.of(id).Leave, r.Device)
 			if r.At == r.To && in(r.To).Served() { // the shard has forgotten the move, and statements need it noted before the home is ready
 				p.of(id).Release = append(p.of(id).Release, r.Device)
 			}
-		case presence == shard.Ready && p.packed < p.window.size() && p.hasRoom():
+		case presence == moves.Ready && p.packed < p.window.size() && p.hasRoom():
 			p.of(id).Release, r.Packed = append(p.of(id).Release, r.Device), true
 		}
-		if held = true; in(r.At) == shard.Absent || in(r.At) == shard.Gone {
+		if held = true; in(r.At) == moves.Absent || in(r.At) == moves.Gone {
 			r.At = id
 		}
 	}
@@ -291,8 +294,8 @@ func (p *transferPlan) step(r topology.Route) topology.Route {
 }
 
 // arrive is step for a device that no other shard serves.
-func (p *transferPlan) arrive(r topology.Route, there shard.Presence) topology.Route {
-	var newest shard.Whereabouts
+func (p *transferPlan) arrive(r topology.Route, there moves.Presence) topology.Route {
+	var newest moves.Whereabouts
 	for _, id := range r.Shards {
 		if w := p.seen[id][r.Device]; w.Parcel != nil && w.Moves >= newest.Moves {
 			newest = w
@@ -303,9 +306,9 @@ func (p *transferPlan) arrive(r topology.Route, there shard.Presence) topology.R
 		if p.hasRoom() {
 			p.of(r.To).Adopt = append(p.of(r.To).Adopt, newest.Parcel)
 		}
-	case there == shard.Here, there == shard.Expelled:
+	case there == moves.Here, there == moves.Expelled:
 		r.At, r.To, r.Packed = r.To, 0, false
-	case there == shard.Leaving, there == shard.Ready:
+	case there == moves.Leaving, there == moves.Ready:
 		p.of(r.To).Stay = append(p.of(r.To).Stay, r.Device)
 	case newest.Parcel == nil: // its enrolment has been forgotten
 		return topology.Route{Device: r.Device}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/moves"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -52,11 +54,11 @@ func TestEveryMoveHasItsTurnAndNoStepAsksAboutThemAll(t *testing.T) {
 func TestAShardIsGivenTheParcelOfAHomeWhoseAbsenceItHasForgotten(t *testing.T) {
 	const device = 1<<48 | 1
 	route := topology.Route{Device: device, At: 1, To: 1, Shards: []shard.ID{1, 2}}
-	for moves, parcels := range map[uint32]int{0: 1, 2: 0} {
-		seen := Sightings{1: {device: {Presence: shard.Here, Moves: moves}}, 2: {device: {Presence: shard.Gone, Moves: 1, Parcel: []byte{1}}}}
+	for counted, parcels := range map[uint32]int{0: 1, 2: 0} {
+		seen := Sightings{1: {device: {Presence: moves.Here, Moves: counted}}, 2: {device: {Presence: moves.Gone, Moves: 1, Parcel: []byte{1}}}}
 		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen, 0)
 		if x := step.Change.(*Rerouting); len(x.Orders) != parcels || len(x.Routes) != 1-parcels {
-			t.Errorf("with %d moves counted, the step is %+v", moves, x)
+			t.Errorf("with %d moves counted, the step is %+v", counted, x)
 		}
 	}
 }
@@ -84,7 +86,7 @@ func TestNoMoreHomesAreBetweenShardsThanTheLinksCarryInTwoSteps(t *testing.T) {
 			for i := range open {
 				id := checkin.DeviceID(i + 1)
 				open[i] = topology.Route{Device: id, At: 1, To: 2, Shards: []shard.ID{1, 2}}
-				seen[1][id], seen[2][id] = shard.Whereabouts{Presence: shard.Ready}, shard.Whereabouts{Presence: shard.Absent}
+				seen[1][id], seen[2][id] = moves.Whereabouts{Presence: moves.Ready}, moves.Whereabouts{Presence: moves.Absent}
 			}
 			step, _ := new(Config).NextTransfer(open, seen, window)
 			packed := step.Change.(*Rerouting).Routes
@@ -132,7 +134,7 @@ func TestAShardThatHasForgottenAMoveIsToldAtOnceToReleaseTheHome(t *testing.T) {
 	const device = 1<<48 | 1
 	for at, releases := range map[shard.ID]int{2: 1, 1: 0} {
 		route := topology.Route{Device: device, At: at, To: 2, Shards: []shard.ID{1, 2}}
-		seen := Sightings{1: {device: {Presence: shard.Here}}, 2: {device: {Presence: shard.Here, Moves: 1}}}
+		seen := Sightings{1: {device: {Presence: moves.Here}}, 2: {device: {Presence: moves.Here, Moves: 1}}}
 		step, _ := new(Config).NextTransfer([]topology.Route{route}, seen, 0)
 		if told := step.Change.(*Rerouting).Orders[0].Transfer; len(told.Leave) != 1 || len(told.Release) != releases {
 			t.Errorf("with the home in shard %d, the old shard is told %+v", at, told)
@@ -146,7 +148,7 @@ func TestAStatementIsCheckedAgainOnceAHomeHasArrived(t *testing.T) {
 	closing := g.closing(event, 1)
 	arrived := g.Config.Topology.Routes[0]
 	arrived.At, arrived.To = arrived.To, 0
-	adoption := Order{Shard: arrived.At, Order: shard.Order{Transfer: new(shard.Transfer)}}
+	adoption := Order{Shard: arrived.At, Order: directive.Order{Transfer: new(moves.Transfer)}}
 	g.must(Command{Change: &Rerouting{Since: g.Config.Rerouted, Routes: topology.Routes{arrived}, Orders: []Order{adoption}}})
 	g.deliver(arrived.At)
 	g.refuses(Command{Change: closing}, "was corrected meanwhile")

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -12,11 +14,11 @@ import (
 
 // suspend orders a device to be suspended or, with zero, all to be resumed.
 func suspend(id checkin.DeviceID) Command {
-	asked := shard.Suspension{Action: shard.Suspend, Device: id}
+	asked := directive.Suspension{Action: directive.Suspend, Device: id}
 	if id == 0 {
-		asked.Action = shard.ResumeAll
+		asked.Action = directive.ResumeAll
 	}
-	return Command{Change: &Ordering{Orders: []Order{{Shard: 1, Order: shard.Order{Suspension: asked}}}}}
+	return Command{Change: &Ordering{Orders: []Order{{Shard: 1, Order: directive.Order{Suspension: asked}}}}}
 }
 
 // enrol orders the enrolment of some homes of 1 kW, from the given number on.
@@ -24,20 +26,20 @@ func enrol(first, homes int) Command {
 	o, keys := Order{Shard: 1}, NameKeys{}
 	for i := range homes {
 		name := fmt.Sprint("home-", first+i)
-		o.Enroll, keys = append(o.Enroll, shard.Applicant{Name: name, Rating: 1000}), append(keys, KeyOf(name))
+		o.Enroll, keys = append(o.Enroll, roster.Applicant{Name: name, Rating: 1000}), append(keys, KeyOf(name))
 	}
 	return Command{Change: &Ordering{Orders: []Order{o}, Claim: NewNames(map[string]NameKeys{"north": keys})}}
 }
 
 // deliver takes the head of a shard's queue.
-func (g *group) deliver(id shard.ID) shard.Order {
+func (g *group) deliver(id shard.ID) directive.Order {
 	next := g.NextOrders(id)[0]
 	g.receive(id, next.Place)
 	return next
 }
 
 // receive logs a receipt, and stores what that files.
-func (g *group) receive(id shard.ID, p shard.Place) {
+func (g *group) receive(id shard.ID, p directive.Place) {
 	g.must(Command{Change: &Receipt{id, p}})
 	if g.pages == nil {
 		g.pages = make(map[int64][]byte)
@@ -49,7 +51,7 @@ func (g *group) receive(id shard.ID, p shard.Place) {
 }
 
 // replayed returns the orders that shard 1 is given again, if it has obeyed none after a place.
-func (g *group) replayed(last shard.Place) (given []shard.Order) {
+func (g *group) replayed(last directive.Place) (given []directive.Order) {
 	r := g.Replay(1)
 	r.First = func(from, to int64) ([]byte, error) {
 		for from < to && g.pages[from] == nil {
@@ -57,7 +59,7 @@ func (g *group) replayed(last shard.Place) (given []shard.Order) {
 		}
 		return g.pages[from], nil
 	}
-	if err := r.After(last, func(o shard.Order) error { given = append(given, o); return nil }); err != nil {
+	if err := r.After(last, func(o directive.Order) error { given = append(given, o); return nil }); err != nil {
 		g.t.Fatalf("%v", err)
 	}
 	return given
@@ -79,11 +81,11 @@ func TestAnOrderThatIsSentAgainKeepsItsPlace(t *testing.T) {
 	g.must(Command{Change: &Receipt{1, unsure.Place}}) // the shard may have lost it since
 	order(1, 7)
 	g.must(Command{Change: &Receipt{1, first.Place}})
-	if again := g.replayed(shard.Place{}); len(again) != 1 || again[0].Place != first.Place || again[0].Suspension != first.Suspension {
+	if again := g.replayed(directive.Place{}); len(again) != 1 || again[0].Place != first.Place || again[0].Suspension != first.Suspension {
 		t.Errorf("after its loss, the shard is first given %+v", again)
 	}
 	g.deliver(1) // that ends the replay
-	for i, got := range []shard.Order{first, g.deliver(1), g.deliver(1)} {
+	for i, got := range []directive.Order{first, g.deliver(1), g.deliver(1)} {
 		if got.Suspension.Device != []checkin.DeviceID{7, 8, 0}[i] || got.Place.Number != uint64(i+1) {
 			t.Errorf("order %d is %+v", i+1, got)
 		}
@@ -171,7 +173,7 @@ func TestOnlyTheAuthorityRevokesADeviceOrGivesAReceipt(t *testing.T) {
 	for c, want := range map[*Command]Role{
 		new(enrol(0, 1)): Customers,
 		new(suspend(7)):  Operate,
-		{Change: &Ordering{Orders: []Order{{Shard: 1, Order: shard.Order{Revoke: []shard.Revoked{{Device: 7}}}}}}}: Authority,
+		{Change: &Ordering{Orders: []Order{{Shard: 1, Order: directive.Order{Revoke: []roster.Revoked{{Device: 7}}}}}}}: Authority,
 		{Change: &Receipt{Shard: 1}}: Authority,
 	} {
 		if got := c.Needs(); got != want {

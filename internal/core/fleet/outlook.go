@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/admission"
 	"prearm/protocol/contract"
@@ -14,7 +15,7 @@ import (
 // outlook returns what a shard's managed batteries should have the charge for. It goes by the schedule and not by the
 // rollout, since charge takes no room from anyone, and must not be let go while a share waits for its order.
 // The homes of a region that is stood down are left alone.
-func (c *Config) outlook(region topology.Region, id shard.ID, now unit.UTC, present contract.Product) (o shard.Outlook) {
+func (c *Config) outlook(region topology.Region, id shard.ID, now unit.UTC, present contract.Product) (o directive.Outlook) {
 	s := &c.Schedule
 	if slices.Contains(s.StoodDown, region.Name) {
 		return o
@@ -23,13 +24,13 @@ func (c *Config) outlook(region topology.Region, id shard.ID, now unit.UTC, pres
 	if len(c.Topology.Regions) > 1 || len(region.Shards) > 1 {
 		percent += s.Standing.Cover(region.Name)
 	}
-	saleAt := func(t unit.UTC) shard.Sale {
+	saleAt := func(t unit.UTC) directive.Sale {
 		block, _ := s.BlockAt(t)
 		sale := block.SaleOf(region.Name, s.Standing)
 		if watts := c.partOf(region, id, sale.Share).Percent(percent); watts > 0 {
-			return shard.Sale{Watts: watts, Sustain: s.Standing.Under(sale.Product).Sustain, Turned: sale.Product != present, TakesSlow: admission.TakesSlow(sale.Product)}
+			return directive.Sale{Watts: watts, Sustain: s.Standing.Under(sale.Product).Sustain, Turned: sale.Product != present, TakesSlow: admission.TakesSlow(sale.Product)}
 		}
-		return shard.Sale{}
+		return directive.Sale{}
 	}
 	o.Running = saleAt(now)
 	most := o.Running.Energy()

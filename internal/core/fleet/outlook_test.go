@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/metering"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -22,9 +24,9 @@ func TestAShardHearsOfTheSaleThatNeedsMostEnergyAndOfTheFirstRise(t *testing.T) 
 		block(0, contract.FCRDUp, 800), block(15, contract.NordicFFR, 8000), block(30, contract.FCRDUp, 1600),
 	}}
 	// Each has the region's cover of a quarter.
-	usual := shard.Sale{Watts: 500, Sustain: standing.Sustain}
-	small, large := shard.Sale{Watts: 1000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: true}, shard.Sale{Watts: 2000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: true}
-	for minute, want := range map[time.Duration]shard.Outlook{
+	usual := directive.Sale{Watts: 500, Sustain: standing.Sustain}
+	small, large := directive.Sale{Watts: 1000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: true}, directive.Sale{Watts: 2000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: true}
+	for minute, want := range map[time.Duration]directive.Outlook{
 		-61: {Running: usual},
 		-60: {Running: usual, Next: small, From: start},
 		-20: {Running: usual, Next: large, From: start},
@@ -37,18 +39,18 @@ func TestAShardHearsOfTheSaleThatNeedsMostEnergyAndOfTheFirstRise(t *testing.T) 
 	if a := c.AssignmentAt(3, Now{Cluster: start.Add(31 * time.Minute)}); a.Share >= 1600 || a.Outlook.Running.Watts != 2000 {
 		t.Errorf("while its share waits for the order, the shard is told %+v", a)
 	}
-	if got := c.AssignmentAt(1, Now{Cluster: start - 1}).Outlook; got != (shard.Outlook{}) {
+	if got := c.AssignmentAt(1, Now{Cluster: start - 1}).Outlook; got != (directive.Outlook{}) {
 		t.Errorf("a region that sells nothing has %+v", got)
 	}
 	c.Schedule.StoodDown = []string{"coast"}
-	if got := c.AssignmentAt(3, Now{Cluster: start - 1}).Outlook; got != (shard.Outlook{}) {
+	if got := c.AssignmentAt(3, Now{Cluster: start - 1}).Outlook; got != (directive.Outlook{}) {
 		t.Errorf("a region that is stood down has %+v", got)
 	}
 }
 
 func TestARegionIsDividedByWhatItsManagedBatteriesCouldOffer(t *testing.T) {
 	shards := make([]shard.Summary, 2)
-	shards[0].Offered, shards[0].Metered.Managed = 1000, shard.Managed{Offered: 1000, Reach: checkin.Reach{5000}}
+	shards[0].Offered, shards[0].Metered.Managed = 1000, metering.Managed{Offered: 1000, Reach: checkin.Reach{5000}}
 	shards[1].Metered.Managed.Reach[0] = 5000
 	if due, _ := dueParts(shards); due[0] != due[1] {
 		t.Errorf("two shards of one size, of which one has no charge, are due %v", due)

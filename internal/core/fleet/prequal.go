@@ -3,7 +3,7 @@ package fleet
 import (
 	"fmt"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/unit"
 	"prearm/protocol/warrant"
 )
@@ -34,11 +34,11 @@ func (t *Test) Stopped(start, end unit.UTC) bool {
 }
 
 // forRegion returns what a region's shards are told.
-func (t *Test) forRegion(region string) shard.Test {
+func (t *Test) forRegion(region string) directive.Test {
 	if t == nil || t.Region != region {
-		return shard.Test{}
+		return directive.Test{}
 	}
-	return shard.Test{Signed: t.Signed, Start: t.Start, End: t.lastEnd()}
+	return directive.Test{Signed: t.Signed, Start: t.Start, End: t.lastEnd()}
 }
 
 func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal) {
@@ -62,8 +62,8 @@ func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal)
 		return "", refuse(Invalid, "it starts in %v: every home must first check in, so give %v to %v", notice, terms.LongestInterval(), warrant.MaxNotice)
 	case share > MaxTestShare:
 		return "", refuse(Conflict, "%s has a share of %g MW, and a test would disturb the grid: lower it to %g MW or less", region.Name, share.MW(), MaxTestShare.MW())
-	case last != nil && last.Region != region.Name && s.Time <= last.lastEnd().Add(shard.TestMargin):
-		return "", refuse(Conflict, "the homes in %s may be responding to their test until %v: wait until then", last.Region, last.lastEnd().Add(shard.TestMargin))
+	case last != nil && last.Region != region.Name && s.Time <= last.lastEnd().Add(directive.TestMargin):
+		return "", refuse(Conflict, "the homes in %s may be responding to their test until %v: wait until then", last.Region, last.lastEnd().Add(directive.TestMargin))
 	}
 	next := &Test{Signed: signed, Region: region.Name, Start: test.Start, End: test.End()}
 	if last != nil && last.lastEnd() > next.End {

@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
-func (g *group) asked(id shard.ID, after time.Duration) shard.Assignment {
+func (g *group) asked(id shard.ID, after time.Duration) directive.Assignment {
 	return g.Config.AssignmentAt(id, Now{Cluster: g.now.Add(after)})
 }
 

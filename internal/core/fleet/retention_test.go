@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/deposit"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 )
@@ -12,10 +13,10 @@ import (
 // expiry is the command that would follow an export of all that is due.
 func (g *group) expiry() Command {
 	due := g.Expiring(g.now.Add(-g.Config.Retention.Period))
-	cut := shard.Expiry{Through: uint64(g.now)}
+	cut := deposit.Expiry{Through: uint64(g.now)}
 	return Command{Change: &Expire{
 		Export: Export{Since: due.Since, Before: due.Before}, Revisions: due.Revisions,
-		Shards: map[shard.ID]shard.Expiry{1: cut, 2: cut, 3: cut},
+		Shards: map[shard.ID]deposit.Expiry{1: cut, 2: cut, 3: cut},
 	}}
 }
 
@@ -154,7 +155,7 @@ func TestOfAnExportAndARevisionThatOverlapTheSecondIsRefused(t *testing.T) {
 	g.post(lowBetween(50*time.Minute, 51*time.Minute).record(0, time.Hour, time.Second))
 	g.now = zero.Add(time.Hour)
 	export := g.expiry()
-	export.Change.(*Expire).Shards[1] = shard.Expiry{Through: uint64(g.now), Dated: 8}
+	export.Change.(*Expire).Shards[1] = deposit.Expiry{Through: uint64(g.now), Dated: 8}
 	r := g.cut(1, 1, 1, 1)
 	r.Cuts[0].FirstMinute = 7
 	g.must(Command{Change: &Revise{Revision: *r}})

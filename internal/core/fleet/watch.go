@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"prearm/internal/core/alarm"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/internal/core/trend"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -119,7 +119,7 @@ func (s *State) acknowledge(id uint64, actor string) (string, *Refusal) {
 
 var validTimeZone = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9/_+-]{0,63}$`)
 
-func (s *State) setTimeZone(name string, months shard.MonthOffsets) (string, *Refusal) {
+func (s *State) setTimeZone(name string, months earnings.MonthOffsets) (string, *Refusal) {
 	if !validTimeZone.MatchString(name) {
 		return "", refuse(Invalid, "that is no time zone: give a name such as Europe/Stockholm")
 	}

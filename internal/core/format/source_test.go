@@ -35,7 +35,7 @@ func TestFormatInTheSource(t *testing.T) {
 	for _, p := range load(t, "./internal/core/...", "./internal/cluster/...", "./internal/node/...") {
 		s.read(p)
 	}
-	for _, known := range []string{"fleet.Command", "fleet.Case", "shard.Device", "nodedir.Owner"} {
+	for _, known := range []string{"fleet.Command", "fleet.Case", "roster.Device", "nodedir.Owner"} {
 		if !slices.Contains(slices.Collect(maps.Values(s.structs)), known) {
 			t.Fatalf("the survey has missed %s, and so may miss others", known)
 		}

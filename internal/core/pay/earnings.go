@@ -7,7 +7,7 @@ import (
 	"sort"
 
 	"prearm/api"
-	"prearm/internal/core/shard"
+	"prearm/internal/core/earnings"
 	"prearm/protocol/unit"
 )
 
@@ -22,10 +22,10 @@ type Division struct {
 }
 
 // sliver is as far as a tally's end lies from the end of the hour or the sale that it is for.
-const sliver = unit.UTC(shard.HeldInterval * 5 / 4 / 1e6)
+const sliver = unit.UTC(earnings.HeldInterval * 5 / 4 / 1e6)
 
 // meet visits the pots in which an offer counts, with the watt-milliseconds that a figure of 1 then stands for.
-func (t *Takings) meet(o *shard.Offer, visit func(pot int, weight int64)) {
+func (t *Takings) meet(o *earnings.Offer, visit func(pot int, weight int64)) {
 	for i := sort.Search(len(t.pots), func(i int) bool { return t.pots[i].To > o.From }); i < len(t.pots) && t.pots[i].From < o.To; i++ {
 		p := &t.pots[i]
 		if common := min(p.To, o.To) - max(p.From, o.From); common >= min(sliver, (o.To-o.From)/2, (p.To-p.From)/2) {
@@ -35,7 +35,7 @@ func (t *Takings) meet(o *shard.Offer, visit func(pot int, weight int64)) {
 }
 
 // Divide takes the offers of all the region's shards, of which it needs no figures. It adds to the lines' caveats.
-func (t *Takings) Divide(offers []shard.Offer) *Division {
+func (t *Takings) Divide(offers []earnings.Offer) *Division {
 	d, seen := &Division{t, make([]int64, len(t.pots)), make([]int64, len(t.Lines))}, make([]int64, len(t.pots))
 	for i := range offers {
 		var long []int
@@ -88,7 +88,7 @@ func (c *credit) add(high, low uint64) {
 // Homes visits each of so many homes that offered anything, given the offers with their figures. The earnings are in order of day,
 // and valid only during the visit. What rounding takes or gives on one day is carried to the next, so that a home's month is
 // within half a minor unit for each product.
-func (d *Division) Homes(offers []shard.Offer, homes int, visit func(place int, earnings []Earning)) {
+func (d *Division) Homes(offers []earnings.Offer, homes int, visit func(place int, earnings []Earning)) {
 	credits := d.credits(offers, homes)
 	series := make([]int, len(d.Lines))
 	for i, l := range d.Lines {
@@ -116,7 +116,7 @@ func (d *Division) Homes(offers []shard.Offer, homes int, visit func(place int, 
 }
 
 // credits returns those of each home, one line after another.
-func (d *Division) credits(offers []shard.Offer, homes int) []credit {
+func (d *Division) credits(offers []earnings.Offer, homes int) []credit {
 	credits := make([]credit, len(d.Lines)*homes)
 	for i := range offers {
 		o := &offers[i]

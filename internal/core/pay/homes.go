@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"prearm/api"
-	"prearm/internal/core/shard"
+	"prearm/internal/core/earnings"
 	"prearm/protocol/checkin"
 )
 
@@ -128,7 +128,7 @@ func less(a, b, c []int64) []int64 {
 func unseenAtMost(hours []api.RegionHour, region string) (most int64) {
 	for _, h := range hours {
 		if h.Region == region {
-			most = max(most, h.Held*2*shard.HeldInterval.Milliseconds()/millisPerHour)
+			most = max(most, h.Held*2*earnings.HeldInterval.Milliseconds()/millisPerHour)
 		}
 	}
 	return most

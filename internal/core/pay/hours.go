@@ -9,6 +9,8 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -20,19 +22,19 @@ const millisPerHour = int64(time.Hour / time.Millisecond)
 // A Reckoning is a month's figures, with the rates by which each region's homes divide them.
 type Reckoning struct {
 	api.Month
-	Rates map[string]shard.Rates
+	Rates map[string]earnings.Rates
 	// Each region has a rate for each of the stretches.
 	stretches stretches
 	events    []fleet.Case
 }
 
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
-func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]shard.PeriodFloor) Reckoning {
+func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]availability.PeriodFloor) Reckoning {
 	m := api.Month{From: span.From.Time(), To: span.To.Time(), Regions: []api.RegionMonth{}, Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
 	for _, region := range regions {
 		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
-	rates, all := make(map[string]shard.Rates), stretchesOf(span, regions, books.Sales, floors)
+	rates, all := make(map[string]earnings.Rates), stretchesOf(span, regions, books.Sales, floors)
 	for rest := all; len(rest) > 0; {
 		hour := settlement.Span{From: rest[0].From, To: min(rest[0].From.Add(time.Hour), span.To)}
 		n, events := sort.Search(len(rest), func(i int) bool { return rest[i].From >= hour.To }), eventsIn(books.Events, hour)
@@ -55,8 +57,8 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 }
 
 // hour adds up a region's figures in the stretches of one hour.
-func (all stretches) hour(region int, name string, events []*fleet.Case) (api.RegionHour, shard.Rates) {
-	row, rates := api.RegionHour{From: all[0].From.Time(), Region: name, Factor: new(1.0)}, make(shard.Rates, len(all))
+func (all stretches) hour(region int, name string, events []*fleet.Case) (api.RegionHour, earnings.Rates) {
+	row, rates := api.RegionHour{From: all[0].From.Time(), Region: name, Factor: new(1.0)}, make(earnings.Rates, len(all))
 	factors := all.factors(region, name, events)
 	var sold, held, payable, doubt int64
 	soldKnown, payKnown := true, true
@@ -66,7 +68,7 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 		if s.sold(name) > 0 && !slices.Contains(row.Products, product.String()) {
 			row.Products = append(row.Products, product.String())
 		}
-		*rate = shard.Rate{From: s.From, To: s.To, Held: s.held[region]}
+		*rate = earnings.Rate{From: s.From, To: s.To, Held: s.held[region]}
 		switch k := factors[product]; {
 		case !s.known():
 			soldKnown, payKnown = false, payKnown && rate.Held == 0

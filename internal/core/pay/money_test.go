@@ -11,6 +11,8 @@ import (
 	_ "time/tzdata"
 
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
@@ -38,8 +40,8 @@ type homeKey struct {
 type plainMoney struct {
 	dice       *rand.Rand
 	books      fleet.Month
-	floors     map[shard.ID][]shard.PeriodFloor
-	offers     [3][]shard.Offer
+	floors     map[shard.ID][]availability.PeriodFloor
+	offers     [3][]earnings.Offer
 	gross, net map[lineKey]*big.Rat
 	homes      map[homeKey]*big.Rat
 }
@@ -76,8 +78,8 @@ func (p *plainMoney) drawSale() (contract.Contract, [3][]contract.Lot) {
 }
 
 // drawOffer returns what a region's homes offer. The first two are twins, and the last is often away.
-func (p *plainMoney) drawOffer(from unit.UTC) (o shard.Offer, watts []int64) {
-	o = shard.Offer{From: from + 300, To: from.Add(shard.Period) + 300, Seconds: 1800, Width: 2} // a look comes a little late
+func (p *plainMoney) drawOffer(from unit.UTC) (o earnings.Offer, watts []int64) {
+	o = earnings.Offer{From: from + 300, To: from.Add(availability.Period) + 300, Seconds: 1800, Width: 2} // a look comes a little late
 	for home := range zoneHomes {
 		w := 5000 + p.dice.Int64N(9000)
 		switch home {
@@ -97,7 +99,7 @@ func (p *plainMoney) playHalfHour(from unit.UTC, day string) {
 	var held [3]int64
 	for i, z := range zones {
 		held[i] = int64(c.Shares[z.Name]) * []int64{100, 102, 130, 60}[p.dice.IntN(4)] / 100
-		p.floors[z.Shards[0]] = append(p.floors[z.Shards[0]], shard.PeriodFloor{From: from, WattMillis: held[i] * shard.Period.Milliseconds()})
+		p.floors[z.Shards[0]] = append(p.floors[z.Shards[0]], availability.PeriodFloor{From: from, WattMillis: held[i] * availability.Period.Milliseconds()})
 	}
 	for i, z := range zones {
 		offer, watts := p.drawOffer(from)
@@ -131,7 +133,7 @@ func within(got int64, want *big.Rat, halves int64) bool {
 
 func keyOf(l *Line) lineKey { return lineKey{l.Region, l.Day, l.Product, l.Currency} }
 
-func (p *plainMoney) check(t *testing.T, takings *Takings, offers []shard.Offer) {
+func (p *plainMoney) check(t *testing.T, takings *Takings, offers []earnings.Offer) {
 	d, sums := takings.Divide(offers), make(map[*Line]int64)
 	var all [zoneHomes][]Earning
 	d.Homes(offers, zoneHomes, func(home int, earnings []Earning) {
@@ -159,7 +161,7 @@ func (p *plainMoney) check(t *testing.T, takings *Takings, offers []shard.Offer)
 		}
 		delete(p.gross, keyOf(l))
 	}
-	var alone []shard.Offer
+	var alone []earnings.Offer
 	for _, o := range offers {
 		alone = append(alone, o.Page(1, 1))
 	}
@@ -179,11 +181,11 @@ func TestMoneyIsAPlainSumOverLotsCoversCurrenciesCutsAndChangesOfTheClocks(t *te
 			}
 			first := []time.Time{time.Date(2030, 3, 30, 0, 0, 0, 0, zone), time.Date(2030, 10, 26, 0, 0, 0, 0, zone)}[seed%2]
 			p := plainMoney{
-				dice: rand.New(rand.NewPCG(seed, 0)), floors: map[shard.ID][]shard.PeriodFloor{},
+				dice: rand.New(rand.NewPCG(seed, 0)), floors: map[shard.ID][]availability.PeriodFloor{},
 				gross: map[lineKey]*big.Rat{}, net: map[lineKey]*big.Rat{}, homes: map[homeKey]*big.Rat{},
 			}
 			for day := range 3 {
-				for at := first.AddDate(0, 0, day); at.Before(first.AddDate(0, 0, day+1)); at = at.Add(shard.Period) {
+				for at := first.AddDate(0, 0, day); at.Before(first.AddDate(0, 0, day+1)); at = at.Add(availability.Period) {
 					p.playHalfHour(unit.FromTime(at), first.AddDate(0, 0, day).Format(time.DateOnly))
 				}
 			}
@@ -205,24 +207,24 @@ func TestAnAmountSaysWhatItRestsOn(t *testing.T) {
 		return sales.Stretch{Period: contract.Period{From: minute(from)}, Sales: []sales.Sale{{Region: "a", Duty: sales.Duty{Watts: 1e6}, Price: price, Cut: 2000}}}
 	}
 	dip := settlement.Event{ID: 1, Crossing: minute(5), End: minute(6), Over: true}
-	hour := shard.Offer{From: start, To: minute(60), Seconds: 3600, Total: 2e6, Width: 3, Figures: []byte{0x1e, 0x84, 0x80}}
-	few := shard.Offer{From: start, To: minute(10), Seconds: 600, Total: 2e6, Width: 3, Figures: hour.Figures}
+	hour := earnings.Offer{From: start, To: minute(60), Seconds: 3600, Total: 2e6, Width: 3, Figures: []byte{0x1e, 0x84, 0x80}}
+	few := earnings.Offer{From: start, To: minute(10), Seconds: 600, Total: 2e6, Width: 3, Figures: hour.Figures}
 	for want, c := range map[string]struct {
 		sales  []sales.Stretch
 		events []fleet.Case
-		offers []shard.Offer
+		offers []earnings.Offer
 	}{
-		"8.00 [] aggregator 2.00":               {[]sales.Stretch{priced(0, "10 EUR")}, nil, []shard.Offer{hour}},
-		"8.00 [open] aggregator 2.00":           {[]sales.Stretch{priced(0, "10 EUR")}, []fleet.Case{{Event: dip, Revisions: []settlement.Revision{{Number: 1, Event: dip}}}}, []shard.Offer{hour}},
-		"0.00 [open undecided] aggregator 0.00": {[]sales.Stretch{priced(0, "10 EUR")}, []fleet.Case{{Event: dip}}, []shard.Offer{hour}},
-		"12.00 [estimated] aggregator 3.00":     {[]sales.Stretch{priced(0, "10 EUR"), priced(30, "20 EUR")}, nil, []shard.Offer{hour}},
-		"0.08 [estimated] aggregator 0.02":      {[]sales.Stretch{priced(0, "0.1 EUR")}, nil, []shard.Offer{few}},
+		"8.00 [] aggregator 2.00":               {[]sales.Stretch{priced(0, "10 EUR")}, nil, []earnings.Offer{hour}},
+		"8.00 [open] aggregator 2.00":           {[]sales.Stretch{priced(0, "10 EUR")}, []fleet.Case{{Event: dip, Revisions: []settlement.Revision{{Number: 1, Event: dip}}}}, []earnings.Offer{hour}},
+		"0.00 [open undecided] aggregator 0.00": {[]sales.Stretch{priced(0, "10 EUR")}, []fleet.Case{{Event: dip}}, []earnings.Offer{hour}},
+		"12.00 [estimated] aggregator 3.00":     {[]sales.Stretch{priced(0, "10 EUR"), priced(30, "20 EUR")}, nil, []earnings.Offer{hour}},
+		"0.08 [estimated] aggregator 0.02":      {[]sales.Stretch{priced(0, "0.1 EUR")}, nil, []earnings.Offer{few}},
 		"aggregator 2.00 undivided 8.00":        {[]sales.Stretch{priced(0, "10 EUR")}, nil, nil},
-		"4.00 []  [unpriced] aggregator 1.00 aggregator": {[]sales.Stretch{priced(0, "10 EUR"), priced(30, "")}, nil, []shard.Offer{
+		"4.00 []  [unpriced] aggregator 1.00 aggregator": {[]sales.Stretch{priced(0, "10 EUR"), priced(30, "")}, nil, []earnings.Offer{
 			{From: start, To: minute(30), Seconds: 1800, Total: 2e6, Width: 3, Figures: hour.Figures}, {From: minute(30), To: minute(60), Seconds: 1800, Total: 2e6, Width: 3, Figures: hour.Figures},
 		}},
 	} {
-		floors := map[shard.ID][]shard.PeriodFloor{1: {{From: start, WattMillis: 1e6 * 1.8e6}, {From: minute(30), WattMillis: 1e6 * 1.8e6}}}
+		floors := map[shard.ID][]availability.PeriodFloor{1: {{From: start, WattMillis: 1e6 * 1.8e6}, {From: minute(30), WattMillis: 1e6 * 1.8e6}}}
 		r := Month(settlement.Span{From: start, To: minute(60)}, zones[:1], &fleet.Month{Sales: c.sales, Events: c.events}, floors)
 		d, got := r.Takings(time.UTC)[0].Divide(c.offers), ""
 		d.Homes(c.offers, 1, func(_ int, earnings []Earning) {

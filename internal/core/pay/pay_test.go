@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
@@ -43,10 +44,10 @@ func TestAnHourIsPaidForWhatWasSoldHeldAndScored(t *testing.T) {
 			{Event: settlement.Event{ID: 2, Crossing: minute(190), End: minute(191)}},
 		},
 	}
-	floors := map[shard.ID][]shard.PeriodFloor{}
+	floors := map[shard.ID][]availability.PeriodFloor{}
 	for half := range 10 {
 		for id, watts := range map[shard.ID]int64{1: 400, 2: 1500} {
-			floors[id] = append(floors[id], shard.PeriodFloor{From: minute(30 * half), WattMillis: watts * shard.Period.Milliseconds()})
+			floors[id] = append(floors[id], availability.PeriodFloor{From: minute(30 * half), WattMillis: watts * availability.Period.Milliseconds()})
 		}
 	}
 	m := Month(settlement.Span{From: start, To: minute(300)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}, &books, floors)
@@ -98,10 +99,10 @@ func TestWhatCannotBeDividedIsGivenToNoHome(t *testing.T) {
 
 // firstHour returns the rows of the north and the south for the hour from a time. Each held the given watts in each half hour from the start.
 func firstHour(from unit.UTC, books fleet.Month, north, south []int64) []api.RegionHour {
-	floors := map[shard.ID][]shard.PeriodFloor{}
+	floors := map[shard.ID][]availability.PeriodFloor{}
 	for id, held := range map[shard.ID][]int64{1: north, 2: south} {
 		for half, watts := range held {
-			floors[id] = append(floors[id], shard.PeriodFloor{From: minute(30 * half), WattMillis: watts * shard.Period.Milliseconds()})
+			floors[id] = append(floors[id], availability.PeriodFloor{From: minute(30 * half), WattMillis: watts * availability.Period.Milliseconds()})
 		}
 	}
 	regions := []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}
@@ -167,7 +168,7 @@ func TestAMonthNamesAnEventThatRanIntoIt(t *testing.T) {
 // Line 252. The fleet has only ever had one region, so the total is that region's share.
 func TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded(t *testing.T) {
 	books := fleet.Month{Sales: []sales.Stretch{sold(0, map[string]unit.Watts{"": 1000}, contract.Static)}}
-	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: start, WattMillis: 1000 * shard.Period.Milliseconds()}}}
+	floors := map[shard.ID][]availability.PeriodFloor{1: {{From: start, WattMillis: 1000 * availability.Period.Milliseconds()}}}
 	hour := Month(settlement.Span{From: start, To: minute(60)}, []topology.Region{{Name: "north", Shards: []shard.ID{1}}}, &books, floors).Hours[0]
 	if hour.Payable == nil {
 		t.Errorf("an hour in which %d Wh were held and sold has no pay", hour.Held)
@@ -177,7 +178,7 @@ func TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded(t *testing.T) {
 }
 
 func TestAnHourIsEstimatedIfAFloorInItIs(t *testing.T) {
-	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: minute(30), WattMillis: 1}, {From: minute(90), Estimated: true}}}
+	floors := map[shard.ID][]availability.PeriodFloor{1: {{From: minute(30), WattMillis: 1}, {From: minute(90), Estimated: true}}}
 	regions := []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south"}}
 	for i, h := range Month(settlement.Span{From: start, To: minute(180)}, regions, &fleet.Month{}, floors).Hours {
 		if h.Estimated != (i == 2) {
@@ -208,7 +209,7 @@ func TestAnEventOfAForgottenSaleLeavesEveryProductsPayUndecided(t *testing.T) {
 		Sales:  []sales.Stretch{forgotten, sold(30, shares, contract.Droop)},
 		Events: []fleet.Case{{Event: event, Revisions: []settlement.Revision{{Number: 1, Event: event, Terms: sales.Terms{Source: sales.Assumed}}}}},
 	}
-	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: minute(30), WattMillis: 1000 * shard.Period.Milliseconds()}}}
+	floors := map[shard.ID][]availability.PeriodFloor{1: {{From: minute(30), WattMillis: 1000 * availability.Period.Milliseconds()}}}
 	m := Month(settlement.Span{From: start, To: minute(60)}, []topology.Region{{Name: "south", Shards: []shard.ID{1}}}, &books, floors)
 	if h := m.Hours[0]; h.Held != 500 || h.Payable != nil {
 		t.Errorf("of the %d Wh that it held, %v are payable", h.Held, h.Payable)
@@ -232,10 +233,10 @@ func TestAnHourSaysIfItsPayDependsOnAnAssumedCover(t *testing.T) {
 		"it has none to spare":              {[3]int64{1500, 400, 1000}, 25, true, [3]bool{}},
 		"its cover is recorded or declared": {[3]int64{1000, 400, 1500}, 25, false, [3]bool{}},
 	} {
-		sale, floors := sold(0, map[string]unit.Watts{"east": 1000, "north": 1000, "south": 1000}, contract.Static), map[shard.ID][]shard.PeriodFloor{}
+		sale, floors := sold(0, map[string]unit.Watts{"east": 1000, "north": 1000, "south": 1000}, contract.Static), map[shard.ID][]availability.PeriodFloor{}
 		sale.Sales[2].Cover, sale.Sales[2].CoverAssumed = c.cover, c.assumed
 		for i, watts := range c.held {
-			floors[shard.ID(i+1)] = []shard.PeriodFloor{{From: start, WattMillis: watts * shard.Period.Milliseconds()}}
+			floors[shard.ID(i+1)] = []availability.PeriodFloor{{From: start, WattMillis: watts * availability.Period.Milliseconds()}}
 		}
 		for i, h := range Month(settlement.Span{From: start, To: minute(30)}, regions, &fleet.Month{Sales: []sales.Stretch{sale}}, floors).Hours {
 			if h.CoverAssumed != c.want[i] {
@@ -248,7 +249,7 @@ func TestAnHourSaysIfItsPayDependsOnAnAssumedCover(t *testing.T) {
 // O402. Either region may have sold most of it.
 func TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay(t *testing.T) {
 	books := fleet.Month{Sales: []sales.Stretch{sold(0, map[string]unit.Watts{"": 1000}, contract.Static)}}
-	floors := map[shard.ID][]shard.PeriodFloor{1: {{From: start, WattMillis: 600 * shard.Period.Milliseconds()}}}
+	floors := map[shard.ID][]availability.PeriodFloor{1: {{From: start, WattMillis: 600 * availability.Period.Milliseconds()}}}
 	regions := []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "south", Shards: []shard.ID{2}}}
 	if h := Month(settlement.Span{From: start, To: minute(60)}, regions, &books, floors).Hours[0]; h.Held != 300 || h.Sold != nil || h.Payable != nil {
 		t.Errorf("the north's hour is %+v", h)

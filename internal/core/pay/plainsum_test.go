@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
@@ -50,11 +51,11 @@ func drawMinutes(dice *rand.Rand) (all [drawnMinutes]plainMinute) {
 }
 
 // recorded returns what the books and the shards would have of some minutes.
-func recorded(minutes []plainMinute) (regions []topology.Region, books fleet.Month, floors map[shard.ID][]shard.PeriodFloor) {
-	floors = map[shard.ID][]shard.PeriodFloor{}
+func recorded(minutes []plainMinute) (regions []topology.Region, books fleet.Month, floors map[shard.ID][]availability.PeriodFloor) {
+	floors = map[shard.ID][]availability.PeriodFloor{}
 	for r := range drawnRegions {
 		regions = append(regions, topology.Region{Name: fmt.Sprint(r), Shards: []shard.ID{shard.ID(r + 1)}})
-		floors[shard.ID(r+1)] = make([]shard.PeriodFloor, len(minutes)/30)
+		floors[shard.ID(r+1)] = make([]availability.PeriodFloor, len(minutes)/30)
 	}
 	for i, m := range minutes {
 		sale := sales.Stretch{Period: contract.Period{From: minute(i)}, Sales: make([]sales.Sale, len(regions))}
@@ -67,7 +68,7 @@ func recorded(minutes []plainMinute) (regions []topology.Region, books fleet.Mon
 			}
 			f := &floors[region.Shards[0]][i/30]
 			f.From, f.WattMillis = minute(i-i%30), f.WattMillis+int64(m.held[r])*60_000
-			f.Parts = append(f.Parts, shard.FloorPart{From: minute(i), To: minute(i + 1), WattMillis: int64(m.held[r]) * 60_000, Highest: unit.Watts(m.held[r])})
+			f.Parts = append(f.Parts, availability.FloorPart{From: minute(i), To: minute(i + 1), WattMillis: int64(m.held[r]) * 60_000, Highest: unit.Watts(m.held[r])})
 			revision.Parts = append(revision.Parts, settlement.Part{Regions: []string{region.Name}})
 			revision.Stored.PartKs = append(revision.Stored.PartKs, m.factor[r])
 			revision.Cuts = append(revision.Cuts, settlement.Cut{Shard: region.Shards[0], Totals: settlement.Totals{Energy: unit.Millijoules(m.energy[r])}})

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -247,11 +247,11 @@ func Revenue(all []Takings, key func(*Line) (region, day, product string)) (reve
 }
 
 // Forfeits returns the homes that a statement leaves out, with the hours that its event meets.
-func Forfeits(span settlement.Span, books *fleet.Month) (forfeits []shard.Forfeit) {
+func Forfeits(span settlement.Span, books *fleet.Month) (forfeits []earnings.Forfeit) {
 	hourOf := func(t unit.UTC) unit.UTC { return span.From.Add(max(t.Sub(span.From), 0).Truncate(time.Hour)) }
 	for i := range books.Events {
 		if e := &books.Events[i].Event; books.Excluded[e.ID] != nil {
-			forfeits = append(forfeits, shard.Forfeit{From: hourOf(e.Crossing), To: hourOf(e.End).Add(time.Hour), Homes: books.Excluded[e.ID]})
+			forfeits = append(forfeits, earnings.Forfeit{From: hourOf(e.Crossing), To: hourOf(e.End).Add(time.Hour), Homes: books.Excluded[e.ID]})
 		}
 	}
 	return forfeits

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -21,7 +22,7 @@ type stretch struct {
 	held, counted []int64
 	// doubt is how much of a region's counted time depends on covers that are only assumed.
 	doubt []int64
-	// estimated are the regions that may have held more: see [shard.PeriodFloor.Estimated].
+	// estimated are the regions that may have held more: see [availability.PeriodFloor.Estimated].
 	estimated []int
 }
 
@@ -29,10 +30,10 @@ type stretch struct {
 type stretches []stretch
 
 // stretchesOf cuts a span at each of its hours and sales, and finds what each region held and can count in each piece.
-func stretchesOf(span settlement.Span, regions []topology.Region, sold []sales.Stretch, floors map[shard.ID][]shard.PeriodFloor) (all stretches) {
+func stretchesOf(span settlement.Span, regions []topology.Region, sold []sales.Stretch, floors map[shard.ID][]availability.PeriodFloor) (all stretches) {
 	// The half hours at its ends may be shared with other months, which must divide them alike.
-	sale, end := sales.Stretch{}, shard.PeriodOf(span.To-1).Add(shard.Period)
-	for from := shard.PeriodOf(span.From); from < end; from = all[len(all)-1].To {
+	sale, end := sales.Stretch{}, availability.PeriodOf(span.To-1).Add(availability.Period)
+	for from := availability.PeriodOf(span.From); from < end; from = all[len(all)-1].To {
 		for ; len(sold) > 0 && sold[0].From <= from; sold = sold[1:] {
 			sale = divided(sold[0], regions)
 		}
@@ -72,13 +73,13 @@ func divided(s sales.Stretch, regions []topology.Region) sales.Stretch {
 }
 
 // partsOf returns parts that add up to a period's figure. A shard's own say only how that was spread.
-func partsOf(floor shard.PeriodFloor) []shard.FloorPart {
+func partsOf(floor availability.PeriodFloor) []availability.FloorPart {
 	parts, weights := slices.Clone(floor.Parts), make([]int64, len(floor.Parts))
 	for i, p := range parts {
 		weights[i] = p.WattMillis
 	}
 	if total(weights) == 0 {
-		return []shard.FloorPart{{From: floor.From, To: floor.From.Add(shard.Period), WattMillis: floor.WattMillis, Highest: contract.MaxShare}}
+		return []availability.FloorPart{{From: floor.From, To: floor.From.Add(availability.Period), WattMillis: floor.WattMillis, Highest: contract.MaxShare}}
 	}
 	for i, own := range apportion(floor.WattMillis, weights) {
 		parts[i].WattMillis = own
@@ -88,7 +89,7 @@ func partsOf(floor shard.PeriodFloor) []shard.FloorPart {
 
 // place adds a part of a floor to the stretches that it meets. If the floor varied within it, then it is taken to have
 // followed the region's sales, as far as its highest allows.
-func (all stretches) place(part shard.FloorPart, region int, name string, estimated bool) {
+func (all stretches) place(part availability.FloorPart, region int, name string, estimated bool) {
 	met := all[sort.Search(len(all), func(i int) bool { return all[i].To > part.From }):]
 	met = met[:sort.Search(len(met), func(i int) bool { return met[i].From >= part.To })]
 	sold, room := make([]int64, len(met)), make([]int64, len(met))

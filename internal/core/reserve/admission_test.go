@@ -9,6 +9,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/metering"
 	"prearm/internal/core/shard"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
@@ -63,7 +64,7 @@ func TestAForecastCountsOnlyWhatItsProductAdmits(t *testing.T) {
 }
 
 func TestHomesThatAreLeftOutForTheirAgentsAreNamed(t *testing.T) {
-	old := shard.Summary{NamedOldAgents: []string{"elm-1", "elm-2"}, Metered: shard.Metered{Homes: 10, OldAgents: 3}}
+	old := shard.Summary{NamedOldAgents: []string{"elm-1", "elm-2"}, Metered: metering.Metered{Homes: 10, OldAgents: 3}}
 	says(t, selling(contract.Static, 1000, old).Warnings, "old_agents", "")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "old_agents", "no part in its share of droop: elm-1, elm-2, and 1 more.")
 	says(t, selling(contract.Droop, 1000, old).Warnings, "agents_unknown", "")
@@ -80,8 +81,8 @@ func TestSlowBatteriesCountOnlyForProductsThatTakeThem(t *testing.T) {
 	for _, present := range []contract.Product{contract.Static, contract.FCRDUp} {
 		s := shard.Summary{Pool: admission.Pool{{Kind: checkin.Battery, Homes: 10, Offered: 10_000}}}
 		s.Metered.Stated, s.Metered.Lasting = 10_000, hour(10_000)
-		s.Metered.Slow = shard.Stamina{Stated: 20_000, Lasting: hour(15_000)}
-		s.Metered.SlowManaged = shard.Managed{Homes: 5, Empty: 5, Reach: hour(7000)}
+		s.Metered.Slow = metering.Stamina{Stated: 20_000, Lasting: hour(15_000)}
+		s.Metered.SlowManaged = metering.Managed{Homes: 5, Empty: 5, Reach: hour(7000)}
 		config := &fleet.Config{Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
 		s.Pool = append(s.Pool, admission.Group{Kind: checkin.Battery, Slow: true, Homes: 20, Offered: 20_000})
 		if s.Assignment.Terms, s.Offered = (contract.Terms{Product: present, Sustain: 15 * time.Minute}), 10_000; present == contract.FCRDUp {

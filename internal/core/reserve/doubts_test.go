@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"prearm/api"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
@@ -23,11 +24,11 @@ func TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown(t *testing.T) {
 	config := halvingTheSouth()
 	config.Rollout.Limit["south"], config.Rollout.Ordered.Shares["south"] = 800*kW, 400*kW
 	for name, c := range map[string]struct {
-		assignment shard.Assignment
+		assignment directive.Assignment
 		want       string
 	}{
 		"its summary is old": {
-			shard.Assignment{Revision: 1, Share: 800 * kW, Cover: 25},
+			directive.Assignment{Revision: 1, Share: 800 * kW, Cover: 25},
 			"What south covers for others is unknown: it may have taken up to 0.150 MW before it heard that its cover had shrunk.",
 		},
 		"it has heard": {config.Assignment(2), ""},

@@ -7,6 +7,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/health"
 	"prearm/internal/core/shard"
@@ -80,11 +81,11 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHeardOf(t *testing.T) {
 	config := halvingTheSouth()
 	for name, c := range map[string]struct {
-		assignment shard.Assignment
+		assignment directive.Assignment
 		held, want unit.Watts
 	}{
 		"it has heard":                 {config.Assignment(2), 20, 100},
-		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
+		"it has not heard":             {directive.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
 		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
 	} {
 		south := offeredTwice(config, c.assignment, c.held)
@@ -133,7 +134,7 @@ func TestAnUnheardBorrowersOldLoanIsNotPublishedOverItsCover(t *testing.T) {
 		{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200, Returned: 200},
 		}}},
-		{Region: "south", Known: true, Summary: shard.Summary{Shard: 2, Assignment: shard.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
+		{Region: "south", Known: true, Summary: shard.Summary{Shard: 2, Assignment: directive.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200},
 		}}},
 	}, 1).Regions[1]
@@ -194,7 +195,7 @@ func halvingTheSouth() *fleet.Config {
 }
 
 // offeredTwice returns the south as it is published, given what its last summary had.
-func offeredTwice(config *fleet.Config, assignment shard.Assignment, held unit.Watts) api.Region {
+func offeredTwice(config *fleet.Config, assignment directive.Assignment, held unit.Watts) api.Region {
 	return capacityOf(config, []Reading{
 		{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, held)}}}},
 		{Summary: shard.Summary{Shard: 2, Assignment: assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: held}}}},

@@ -10,6 +10,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/health"
+	"prearm/internal/core/metering"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
@@ -127,8 +128,8 @@ func TestAnEstimateIsAsOldAsThePowerInIt(t *testing.T) {
 	owing := settlement.Owing{Event: 1, Crossing: now.Add(-time.Minute), At: now, Owed: shares}
 	for unplanned, age := range map[unit.Watts]api.Seconds{0: 2, 1000: 6, 3000: 8} {
 		readings := []Reading{{Region: "north", Heard: true, Summary: shard.Summary{
-			Floor: floor, Metered: shard.Metered{Homes: 10, Unplanned: unplanned, Age: 10 * time.Second},
-			Sample: shard.Sample{From: now.Add(-2 * time.Second), Devices: 10, Delivered: 1000, Floor: floor},
+			Floor: floor, Metered: metering.Metered{Homes: 10, Unplanned: unplanned, Age: 10 * time.Second},
+			Sample: metering.Sample{From: now.Add(-2 * time.Second), Devices: 10, Delivered: 1000, Floor: floor},
 		}}}
 		if e := Response(owing, contract.Contract{Shares: shares}, readings, now).Estimate; e.Delivered != 1000+unplanned || e.Age != age {
 			t.Errorf("with %d W that outlasts its plans, the estimate is %+v, want an age of %v s", unplanned, e, age)

@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/metering"
 	"prearm/internal/core/shard"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
@@ -60,7 +61,7 @@ func TestATurnToALongerProductDoesNotCountOnEarlierAgents(t *testing.T) {
 func withEarlierAgents(n int, sold contract.Schedule, now unit.UTC) api.Capacity {
 	config := &fleet.Config{Schedule: sold, Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}}}}
 	config.Rollout.Due, config.Rollout.Ordered = sold.At(now), sold.At(now)
-	s := shard.Summary{Shard: 1, Time: now, Metered: shard.Metered{Homes: 100, EarlierAgents: n}, Pool: admission.Pool{
+	s := shard.Summary{Shard: 1, Time: now, Metered: metering.Metered{Homes: 100, EarlierAgents: n}, Pool: admission.Pool{
 		{Kind: checkin.Battery, Homes: 80, Offered: 960_000}, {Kind: checkin.WaterHeater, Homes: 20, Offered: 40_000},
 	}}
 	s.Assignment.Terms, s.Enrolled, s.Leased, s.Present, s.Offered, s.OfferedSwitched = sold.Standing.Terms, 100, 100, 100, unit.Megawatt, 40_000

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -144,7 +146,7 @@ type deadDay struct {
 	nodes  []nodeClock
 	leader int
 	meter  Meter
-	shard.Extract
+	extract.Extract
 	// happenedAt is when each report's dip began.
 	happenedAt []float64
 }
@@ -166,7 +168,7 @@ func playDeadDay(seed uint64, homes int) *deadDay {
 	d := &deadDay{random: rand.New(rand.NewPCG(seed, 1)), nodes: make([]nodeClock, 5)}
 	d.reboot(0, 0, 1, 2, 3, 4)
 	for id := range checkin.DeviceID(homes) {
-		d.Members = append(d.Members, shard.Member{Applicant: shard.Applicant{ID: id + 1}, Enrolled: at(0)})
+		d.Members = append(d.Members, roster.Member{Applicant: roster.Applicant{ID: id + 1}, Enrolled: at(0)})
 	}
 	var recording Trace
 	for now := 0.0; now < deadDayEnds; now += 300 {
@@ -220,7 +222,7 @@ func (d *deadDay) report(dip square) {
 			r.Duration -= plan.ReleaseDwell + time.Duration(d.random.IntN(5))*time.Second
 			r.EarlyEnd = true
 		}
-		d.Reports = append(d.Reports, shard.Filed{Device: m.ID, Report: r})
+		d.Reports = append(d.Reports, filing.Filed{Device: m.ID, Report: r})
 		d.happenedAt = append(d.happenedAt, dip.at)
 	}
 }
@@ -472,7 +474,7 @@ func (s Span) covers(other Span) bool { return s.From <= other.From && other.To 
 // Promise 10. The meter was 20 s fast, and a true recording has replaced its trace until 77.45 s. The home crossed at 77.2 s,
 // and each of its two dates allows that.
 func TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime(t *testing.T) {
-	var x shard.Extract
+	var x extract.Extract
 	x.Timeline.Advance(timeline.Reading{Clock: 7, Time: at(0)})
 	var m Meter
 	_ = m.AddLive(boot(1), calmFrom(20, 150), []timeline.Tie{trip(7, 20, 30), trip(7, 20, 140)}, LastTime)
@@ -488,7 +490,7 @@ func TestTwoSoundDatesNearARecordingsEndStillAllowTheTrueTime(t *testing.T) {
 
 // Promise 10. At 50 s the meter restarts, 20 s fast. The home crossed at 51 s, and a slow round trip made that 48.5 s.
 func TestADateThatMayLieBeyondAChangeOfTheMetersClockAllowsTheTrueTime(t *testing.T) {
-	var x shard.Extract
+	var x extract.Extract
 	x.Timeline.Advance(timeline.Reading{Clock: 7, Time: at(0)})
 	var m Meter
 	_ = m.AddLive(boot(1), calmFrom(1, 50), []timeline.Tie{trip(7, 0, 2), trip(7, 0, 49)}, LastTime)

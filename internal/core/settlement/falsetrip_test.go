@@ -3,7 +3,8 @@ package settlement
 import (
 	"testing"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -42,7 +43,7 @@ func TestARecordSaysIfOnlyItsLengthChoseItsEvent(t *testing.T) {
 		"it has only the second": {longer.between(150, 250), ""},
 		"it is good":             {longer.dated(200, 0.02), ""},
 	} {
-		var x extract
+		var x someHomes
 		x.device("home", c.report)
 		around := surroundingsOf(first, longer)
 		r := &Revision{Event: Event{ID: 2, Start: around.Dips[1].Stay.From, End: around.Dips[1].Stay.To}, Around: around}
@@ -72,8 +73,8 @@ func TestNoErrorInDepthMovesAReportToAnotherEvent(t *testing.T) {
 func TestAReportIsScoredWithinTheDateThatItsNeighbourLeavesIt(t *testing.T) {
 	dip := square{100, 6, 49.6}
 	tooLong := changed(dip.dated(dip.at-20, 0.02), func(r *checkin.Report) { r.Duration += seconds(3) })
-	narrowed := Placement{Filed: &shard.Filed{Report: tooLong}, date: date{Span: Span{at(99.5), at(100.5)}, best: tooLong.Crossing, loose: true}}
-	options := NewPlacer(surroundingsOf(dip), new(shard.Extract)).options(&narrowed)
+	narrowed := Placement{Filed: &filing.Filed{Report: tooLong}, date: date{Span: Span{at(99.5), at(100.5)}, best: tooLong.Crossing, loose: true}}
+	options := NewPlacer(surroundingsOf(dip), new(extract.Extract)).options(&narrowed)
 	if len(options) != 1 || !narrowed.date.Holds(options[0].best) {
 		t.Errorf("its options are %v, and its date %v", options, narrowed.date.Span)
 	}
@@ -86,8 +87,8 @@ func TestAPartOfADipIsOfTheEventThatItsLooseDateAllButMeets(t *testing.T) {
 	cut := changed(dip.dated(dip.at, 0.02), func(r *checkin.Report) { r.Duration, r.EarlyEnd, r.PowerLost = seconds(21), true, true })
 	for early, want := range map[float64]int{0.05: 1, 0.45: 0} {
 		to := around.Dips[0].Stay.From.Add(-seconds(early))
-		this := Placement{Filed: &shard.Filed{Report: cut}, date: date{Span: Span{to.Add(-seconds(0.6)), to}, best: to, loose: true}}
-		if options := NewPlacer(around, new(shard.Extract)).options(&this); len(options) != want {
+		this := Placement{Filed: &filing.Filed{Report: cut}, date: date{Span: Span{to.Add(-seconds(0.6)), to}, best: to, loose: true}}
+		if options := NewPlacer(around, new(extract.Extract)).options(&this); len(options) != want {
 			t.Errorf("with a date that ends %v s before the event, its options are %v", early, options)
 		}
 	}

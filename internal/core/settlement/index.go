@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -52,7 +54,7 @@ func (d *Doubts) Homes() []checkin.DeviceID { return slices.Sorted(maps.Keys(d.h
 type Finding struct {
 	Shard shard.ID // whose cut has the home's record
 	Home  checkin.DeviceID
-	// In and Out have the [shard.Fingerprint] of each report that is the event's after all, and of each that is not.
+	// In and Out have the [filing.Fingerprint] of each report that is the event's after all, and of each that is not.
 	In, Out []uint64 `json:",omitempty"`
 	// Unplaced says that some report which is in no event may be this one's.
 	Unplaced bool `json:",omitempty"`
@@ -72,7 +74,7 @@ func (all Findings) Of(id shard.ID) Findings {
 }
 
 // place is [Placer.Place] as the revision's statement has it. It also reports whether one that is in no event may be this one's.
-func (r *Revision) place(placer *Placer, home checkin.DeviceID, reports []*shard.Filed) (_ []Placement, unplaced bool) {
+func (r *Revision) place(placer *Placer, home checkin.DeviceID, reports []*filing.Filed) (_ []Placement, unplaced bool) {
 	placements := placer.Place(reports)
 	at, found := slices.BinarySearchFunc(r.Around.Findings, home, func(f Finding, home checkin.DeviceID) int { return cmp.Compare(f.Home, home) })
 	if !found {
@@ -81,7 +83,7 @@ func (r *Revision) place(placer *Placer, home checkin.DeviceID, reports []*shard
 	finding := &r.Around.Findings[at]
 	unplaced = finding.Unplaced
 	for i := range placements {
-		switch p, id := &placements[i], shard.Fingerprint(&placements[i].Report); {
+		switch p, id := &placements[i], filing.Fingerprint(&placements[i].Report); {
 		case slices.Contains(finding.Out, id):
 			p.options = nil
 			placer.decide(p)
@@ -95,7 +97,7 @@ func (r *Revision) place(placer *Placer, home checkin.DeviceID, reports []*shard
 }
 
 // Holds reports whether the revision's statement has one of a home's reports. The placer must be of its surroundings and its cut.
-func (r *Revision) Holds(placer *Placer, reports []*shard.Filed, one *shard.Filed) bool {
+func (r *Revision) Holds(placer *Placer, reports []*filing.Filed, one *filing.Filed) bool {
 	placements, _ := r.place(placer, one.Device, reports)
 	return slices.ContainsFunc(placements, func(p Placement) bool { return p.Filed == one && p.Event == r.Event.ID })
 }
@@ -139,9 +141,9 @@ func verdictOf(placements []Placement, e Event, unplaced bool) verdict {
 	v := verdict{home: placements[0].Device, unplaced: unplaced}
 	for i := range placements {
 		if p := &placements[i]; p.Event == e.ID && p.date.loose {
-			v.loose = append(v.loose, shard.Fingerprint(&p.Report))
+			v.loose = append(v.loose, filing.Fingerprint(&p.Report))
 		} else if p.Event == e.ID {
-			v.good = append(v.good, shard.Fingerprint(&p.Report))
+			v.good = append(v.good, filing.Fingerprint(&p.Report))
 		}
 	}
 	return v
@@ -169,7 +171,7 @@ func (t *Tally) Lookup() *Lookup {
 }
 
 // Add takes some homes' histories. Only the first of each home's counts.
-func (l *Lookup) Add(around Surroundings, x *shard.Extract) {
+func (l *Lookup) Add(around Surroundings, x *extract.Extract) {
 	placer := NewPlacer(around, x)
 	for home, reports := range ByDevice(x) {
 		window, doubted := l.byWindow[home]

@@ -30,7 +30,7 @@ func TestTheHomesSayWhetherARecordingBeganTooLate(t *testing.T) {
 		"only two homes have reported":   {2, 0, square{}, Wall, false},
 		"it is a live meter that paused": {20, 0, square{}, Measured, false},
 	} {
-		var x extract
+		var x someHomes
 		for i := range 20 {
 			var reports []checkin.Report
 			if i < c.alsoSaw {

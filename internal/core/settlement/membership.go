@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -89,7 +90,7 @@ func (f *Folded) judgeMembership(e Event, agreed []sighting) {
 }
 
 // membership reports whether a device is known to have been a member during an event, or known not to have been.
-func membership(m *shard.Member, e Event, times *timeline.Map, agreed []sighting) (member, absent bool) {
+func membership(m *roster.Member, e Event, times *timeline.Map, agreed []sighting) (member, absent bool) {
 	enrolled, revoked := m.Told(times.Timeline)
 	stay := e.stay().widened(timeline.Sharp)
 	came, stayed := times.Locate(enrolled).To <= stay.To, m.Revoked == 0 || times.Locate(revoked).From >= stay.From
@@ -105,11 +106,11 @@ func membership(m *shard.Member, e Event, times *timeline.Map, agreed []sighting
 
 // eventGaps are a shard's gaps that may have ended after an event began, and those of them that may meet it.
 type eventGaps struct {
-	later, meeting []shard.Gap
+	later, meeting []logbook.LostTime
 	end            unit.UTC // of the event
 }
 
-func gapsAround(e Event, gaps []shard.Gap, times *timeline.Map) (around eventGaps) {
+func gapsAround(e Event, gaps []logbook.LostTime, times *timeline.Map) (around eventGaps) {
 	for _, g := range gaps {
 		if times.Locate(g.To).To < e.Start {
 			continue
@@ -124,14 +125,14 @@ func gapsAround(e Event, gaps []shard.Gap, times *timeline.Map) (around eventGap
 }
 
 // hide reports whether a device's enrolment or revocation may repeat a forgotten one, from either side of the event.
-func (a eventGaps) hide(m *shard.Member) bool {
-	enrolledAfter := func(g shard.Gap) bool { return m.Index > g.After }
+func (a eventGaps) hide(m *roster.Member) bool {
+	enrolledAfter := func(g logbook.LostTime) bool { return m.Index > g.After }
 	// One that came with a credential was first enrolled in some gap, which may be one after the event.
 	heldSinceBefore := m.Earliest != checkin.Moment{} && m.Enrolled <= a.end
 	return a.hideRevocation(m) || slices.ContainsFunc(a.meeting, enrolledAfter) || heldSinceBefore && slices.ContainsFunc(a.later, enrolledAfter)
 }
 
 // hideRevocation reports whether a device was revoked after a gap that may meet the event, with no date from within that.
-func (a eventGaps) hideRevocation(m *shard.Member) bool {
-	return !m.RevokedInGap && slices.ContainsFunc(a.meeting, func(g shard.Gap) bool { return m.RevokedIndex > g.After })
+func (a eventGaps) hideRevocation(m *roster.Member) bool {
+	return !m.RevokedInGap && slices.ContainsFunc(a.meeting, func(g logbook.LostTime) bool { return m.RevokedIndex > g.After })
 }

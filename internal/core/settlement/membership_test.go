@@ -3,7 +3,7 @@ package settlement
 import (
 	"testing"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
 )
@@ -28,7 +28,7 @@ func TestOnlyMostHomesCanShowThatADeviceWasNoMember(t *testing.T) {
 		"some say that it came later":  {revoked: 102, honest: 5, liars: 5, kept: true},
 		"only those have reported yet": {revoked: 102, liars: 5, kept: true},
 	} {
-		var x extract
+		var x someHomes
 		for _, r := range []struct{ index, clock, second int }{{0, 1, 0}, {49, 1, 49}, {50, 2, 50}} {
 			second := float64(r.second)
 			x.Timeline.Advance(timeline.Reading{Index: uint64(1 + r.index), Clock: uint64(r.clock), At: unit.Instant(seconds(second)), Time: at(ahead + second)})
@@ -39,7 +39,7 @@ func TestOnlyMostHomesCanShowThatADeviceWasNoMember(t *testing.T) {
 				report.Crossing = at(ahead + 200)
 			}
 			if m := x.device("home"); i < c.honest+c.liars {
-				x.Reports = append(x.Reports, shard.Filed{Device: m.ID, Report: report})
+				x.Reports = append(x.Reports, filing.Filed{Device: m.ID, Report: report})
 			}
 		}
 		m := x.device("in doubt")

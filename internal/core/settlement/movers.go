@@ -6,6 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -17,11 +21,11 @@ import (
 type Movers struct {
 	own shard.ID
 	// Extracts are those for the shard to fold, beside its own.
-	Extracts []*shard.Extract
+	Extracts []*extract.Extract
 	// devices has the extract of each, or nil if its record is another shard's.
-	devices map[checkin.DeviceID]*shard.Extract
+	devices map[checkin.DeviceID]*extract.Extract
 	// byRoute has the extracts by their devices' shards, in order of arrival.
-	byRoute map[string]*shard.Extract
+	byRoute map[string]*extract.Extract
 	// visits are those of the devices whose records the shard has.
 	visits map[checkin.DeviceID][]visit
 	// savedElsewhere has those of them with a report in another shard.
@@ -30,16 +34,16 @@ type Movers struct {
 
 // A visit is a stay, and the extract of its shard.
 type visit struct {
-	shard.Stay
-	in     *shard.Extract
-	member *shard.Member
+	moves.Stay
+	in     *extract.Extract
+	member *roster.Member
 	// later says that it surely began after the event, so the rating that it brought may have been raised since. A repeated move may bring a repeated raise.
 	later bool
 	// began is Since on the trace, and left, unless zero, is when the shard let the device go.
 	began, left unit.UTC
 	// times dates the shard's timestamps, and gaps are those of its gaps that may meet the event.
 	times *timeline.Map
-	gaps  []shard.Gap
+	gaps  []logbook.LostTime
 	// replayed says that its date is that of a forgotten move.
 	replayed bool
 	// perhaps says that the event may have fallen in it, for all that is known of some forgotten moves.
@@ -49,15 +53,15 @@ type visit struct {
 }
 
 // DropStays takes some devices' stays out of the answers to a query for movers.
-func DropStays(extracts []shard.Extract, drop func(in *shard.Extract, device checkin.DeviceID) bool) {
+func DropStays(extracts []extract.Extract, drop func(in *extract.Extract, device checkin.DeviceID) bool) {
 	for i := range extracts {
 		x := &extracts[i]
-		x.Stays = slices.DeleteFunc(x.Stays, func(s shard.Stay) bool { return drop(x, s.Device) })
+		x.Stays = slices.DeleteFunc(x.Stays, func(s moves.Stay) bool { return drop(x, s.Device) })
 	}
 }
 
 // Unreleased returns, by the shard that enrolled them, the devices that have stays only in others. That one may have been cut before it let them go.
-func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool {
+func Unreleased(extracts []extract.Extract) map[shard.ID]map[checkin.DeviceID]bool {
 	released := make(map[checkin.DeviceID]bool)
 	for i := range extracts {
 		for _, s := range extracts[i].Stays {
@@ -77,9 +81,9 @@ func Unreleased(extracts []shard.Extract) map[shard.ID]map[checkin.DeviceID]bool
 
 // GatherMovers sorts out a shard's movers. The extracts answer a query for movers, from the [Revision.Joint] cuts of that
 // shard and of its partners. Each partner comes to the same owner for a device, so no record is in two.
-func (r *Revision) GatherMovers(own shard.ID, extracts []shard.Extract) *Movers {
+func (r *Revision) GatherMovers(own shard.ID, extracts []extract.Extract) *Movers {
 	visits, reports := r.visitsIn(extracts), reportsAfterGaps(extracts)
-	m := &Movers{own: own, devices: make(map[checkin.DeviceID]*shard.Extract), byRoute: make(map[string]*shard.Extract), visits: make(map[checkin.DeviceID][]visit)}
+	m := &Movers{own: own, devices: make(map[checkin.DeviceID]*extract.Extract), byRoute: make(map[string]*extract.Extract), visits: make(map[checkin.DeviceID][]visit)}
 	m.savedElsewhere = make(map[checkin.DeviceID]bool)
 	for _, id := range slices.Sorted(maps.Keys(visits)) {
 		visits[id] = genuine(id, visits[id])
@@ -119,35 +123,35 @@ func genuine(id checkin.DeviceID, visits []visit) []visit {
 }
 
 // visitsIn returns each device's visits, in no order.
-func (r *Revision) visitsIn(extracts []shard.Extract) map[checkin.DeviceID][]visit {
+func (r *Revision) visitsIn(extracts []extract.Extract) map[checkin.DeviceID][]visit {
 	visits := make(map[checkin.DeviceID][]visit)
 	for i := range extracts {
-		x, members := &extracts[i], make(map[checkin.DeviceID]*shard.Member)
+		x, members := &extracts[i], make(map[checkin.DeviceID]*roster.Member)
 		for j := range x.Members {
 			members[x.Members[j].ID] = &x.Members[j]
 		}
-		times, left := x.Timeline.Map(r.Around.Clocks), make(map[shard.Stay]unit.UTC)
-		locate := func(s shard.Stay) timeline.Date {
+		times, left := x.Timeline.Map(r.Around.Clocks), make(map[moves.Stay]unit.UTC)
+		locate := func(s moves.Stay) timeline.Date {
 			return times.Locate(checkin.Moment{Era: times.EraOf(s.Index), Time: s.Since})
 		}
 		for _, d := range x.Departures {
-			left[shard.Stay{Device: d.Device, Moves: d.Moves}] = locate(d).Best
+			left[moves.Stay{Device: d.Device, Moves: d.Moves}] = locate(d).Best
 		}
-		gaps := gapsAround(r.Event, x.Gaps, times).meeting
-		cameAgain := make(map[shard.Stay]unit.UTC, len(x.Repeats))
+		gaps := gapsAround(r.Event, x.Lost, times).meeting
+		cameAgain := make(map[moves.Stay]unit.UTC, len(x.Repeats))
 		for _, s := range x.Repeats {
-			cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}] = s.Since
+			cameAgain[moves.Stay{Device: s.Device, Moves: s.Moves}] = s.Since
 		}
 		for _, s := range x.Stays {
 			// A forgotten move holds only for forgotten time. The home was then back in its old shard, until the move was made again.
-			forgotten := slices.ContainsFunc(gaps, func(g shard.Gap) bool { return g.After < s.Index })
-			again := cameAgain[shard.Stay{Device: s.Device, Moves: s.Moves}]
+			forgotten := slices.ContainsFunc(gaps, func(g logbook.LostTime) bool { return g.After < s.Index })
+			again := cameAgain[moves.Stay{Device: s.Device, Moves: s.Moves}]
 			if again != 0 && !forgotten {
 				s.Since = again
 			}
 			// The shard that enrolled a device gives it a record, unless that shard is read here too, or is away.
 			if first := s.Device.Shard(); members[s.Device] != nil && (r.IsJoint(first) || r.isAway(first)) {
-				began, gone := locate(s), left[shard.Stay{Device: s.Device, Moves: s.Moves}]
+				began, gone := locate(s), left[moves.Stay{Device: s.Device, Moves: s.Moves}]
 				visits[s.Device] = append(visits[s.Device], visit{
 					Stay: s, in: x, member: members[s.Device], later: began.From > r.Event.End && !forgotten,
 					began: began.Best, left: gone, times: times, gaps: gaps, replayed: again != 0 && forgotten,
@@ -199,7 +203,7 @@ func (m *Movers) add(visits []visit, overfull bool) {
 	var route []shard.ID
 	var timelines []timeline.Timeline
 	for _, v := range visits {
-		if member.Follow(first, v.member, v.in); !v.later {
+		if first.Follow(&member, v.member, v.in); !v.later {
 			member.Rating = max(member.Rating, v.member.Rating)
 		}
 		overfull = overfull || v.in.Overfull[member.ID]
@@ -208,7 +212,7 @@ func (m *Movers) add(visits []visit, overfull bool) {
 	key := fmt.Sprint(route)
 	x := m.byRoute[key]
 	if x == nil {
-		x = &shard.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Gaps: first.Gaps, Overfull: map[checkin.DeviceID]bool{}}
+		x = &extract.Extract{Shard: first.Shard, Timeline: first.Timeline.Beside(timelines), Lost: first.Lost, Overfull: map[checkin.DeviceID]bool{}}
 		m.Extracts, m.byRoute[key] = append(m.Extracts, x), x
 	}
 	x.Members, x.Overfull[member.ID], m.devices[member.ID] = append(x.Members, member), overfull, x
@@ -257,9 +261,9 @@ func (m *Movers) Guests(moved []*Folded) (homes []checkin.DeviceID) {
 }
 
 // LeaveOut takes the movers out of a shard's own extract.
-func (m *Movers) LeaveOut(x *shard.Extract) *shard.Extract {
+func (m *Movers) LeaveOut(x *extract.Extract) *extract.Extract {
 	if len(m.devices) > 0 {
-		x.Members = slices.DeleteFunc(x.Members, func(member shard.Member) bool { _, moved := m.devices[member.ID]; return moved })
+		x.Members = slices.DeleteFunc(x.Members, func(member roster.Member) bool { _, moved := m.devices[member.ID]; return moved })
 	}
 	return x
 }

@@ -9,6 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -23,10 +28,10 @@ func TestAMoverHasTheRatingOfTheShardsThatItHadReachedByTheEvent(t *testing.T) {
 	for moved, want := range map[time.Duration]unit.Watts{-time.Hour: 6000, time.Hour: 3000} {
 		r := &Revision{Event: theDip, Joint: []Cut{{Shard: 1, Through: 9}, {Shard: 2, Through: 9}}}
 		r.Around.Clocks.TrustWall = true
-		in := func(id shard.ID, rating unit.Watts, stay shard.Stay) shard.Extract {
-			return shard.Extract{Shard: id, Members: []shard.Member{{Applicant: shard.Applicant{ID: mover, Rating: rating}}}, Stays: []shard.Stay{stay}}
+		in := func(id shard.ID, rating unit.Watts, stay moves.Stay) extract.Extract {
+			return extract.Extract{Shard: id, Members: []roster.Member{{Applicant: roster.Applicant{ID: mover, Rating: rating}}}, Stays: []moves.Stay{stay}}
 		}
-		extracts := []shard.Extract{in(1, 3000, shard.Stay{Device: mover}), in(2, 6000, shard.Stay{Device: mover, Moves: 1, Since: theDip.End.Add(moved)})}
+		extracts := []extract.Extract{in(1, 3000, moves.Stay{Device: mover}), in(2, 6000, moves.Stay{Device: mover, Moves: 1, Since: theDip.End.Add(moved)})}
 		found := append(r.GatherMovers(1, extracts).Extracts, r.GatherMovers(2, extracts).Extracts...)
 		if len(found) != 1 || found[0].Members[0].Rating != want {
 			t.Errorf("moved %v after the event, it is in %+v", moved, found)
@@ -37,16 +42,16 @@ func TestAMoverHasTheRatingOfTheShardsThatItHadReachedByTheEvent(t *testing.T) {
 const traveller = 1<<48 | 7
 
 // moveOf returns the answers of two shards, the first of which let a home go to the second at a time on their clocks.
-func moveOf(at unit.UTC) []shard.Extract {
-	extracts := make([]shard.Extract, 2)
+func moveOf(at unit.UTC) []extract.Extract {
+	extracts := make([]extract.Extract, 2)
 	for i := range extracts {
 		x := &extracts[i]
-		x.Shard, x.Members = shard.ID(i+1), []shard.Member{{Applicant: shard.Applicant{ID: traveller, Rating: 3000}}}
+		x.Shard, x.Members = shard.ID(i+1), []roster.Member{{Applicant: roster.Applicant{ID: traveller, Rating: 3000}}}
 		x.Timeline.Advance(timeline.Reading{Index: 1, Clock: uint64(i + 1), Time: theDip.Start.Add(-24 * time.Hour)})
 	}
-	extracts[0].Stays = []shard.Stay{{Device: traveller, Index: 8}}
-	extracts[0].Departures = []shard.Stay{{Device: traveller, Index: 8, Since: at}}
-	extracts[1].Stays = []shard.Stay{{Device: traveller, Index: 8, Moves: 1, Since: at}}
+	extracts[0].Stays = []moves.Stay{{Device: traveller, Index: 8}}
+	extracts[0].Departures = []moves.Stay{{Device: traveller, Index: 8, Since: at}}
+	extracts[1].Stays = []moves.Stay{{Device: traveller, Index: 8, Moves: 1, Since: at}}
 	return extracts
 }
 
@@ -57,7 +62,7 @@ func jointRevision() *Revision {
 }
 
 // owners returns the shards that give the home a record.
-func owners(r *Revision, extracts []shard.Extract) (ids []shard.ID) {
+func owners(r *Revision, extracts []extract.Extract) (ids []shard.ID) {
 	for _, x := range extracts {
 		if len(r.GatherMovers(x.Shard, extracts).Extracts) > 0 {
 			ids = append(ids, x.Shard)
@@ -122,7 +127,7 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 			eras = append(eras, x.Timeline.Era())
 			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
 			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
-			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+			x.Lost = []logbook.LostTime{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
 		}
 		report := checkin.Report{
 			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
@@ -135,7 +140,7 @@ func TestAReportSaysWhetherAMoveRepeatsAForgottenOne(t *testing.T) {
 		for _, id := range c.heard {
 			report.Dating.Others = append(report.Dating.Others, checkin.Date{Moment: checkin.Moment{Era: eras[id], Time: theDip.Crossing}})
 		}
-		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: report}}
+		extracts[0].Reports = []filing.Filed{{Index: 7, Device: traveller, Report: report}}
 		if got := owners(r, extracts); !slices.Equal(got, []shard.ID{c.owner}) {
 			t.Errorf("%s: it is in %v", name, got)
 			continue
@@ -165,11 +170,11 @@ func TestAReportSaysIfAHomeWasBackBeforeItsReplayedMove(t *testing.T) {
 			x := &extracts[i]
 			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
 			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
-			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+			x.Lost = []logbook.LostTime{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
 		}
 		extracts[1].Repeats = slices.Clone(extracts[1].Stays)
 		extracts[1].Stays[0].Since = theDip.Start.Add(-30 * time.Minute)
-		extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
+		extracts[0].Reports = []filing.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
 			Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000, Shape: under.Shape}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing),
 			Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: extracts[0].Timeline.Era()},
 		}}}
@@ -201,10 +206,10 @@ func TestARecordSaysIfAForgottenMoveHidesItsRegion(t *testing.T) {
 			x := &extracts[i]
 			from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
 			x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
-			x.Gaps = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
+			x.Lost = []logbook.LostTime{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}
 		}
 		if heard := (checkin.Date{Moment: checkin.Moment{Era: c.heard, Time: theDip.Crossing}}); c.heard != 0 {
-			extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
+			extracts[0].Reports = []filing.Filed{{Index: 7, Device: traveller, Report: checkin.Report{
 				Number: 1, Version: 1, Curve: plan.Curve{Watts: 1000}, Crossing: theDip.Crossing, Duration: theDip.End.Sub(theDip.Crossing), Energy: 5000,
 				Power: []checkin.Breakpoint{{Watts: 1000}}, Dating: checkin.Dating{Era: extracts[0].Timeline.Era(), Uncertainty: time.Second, Others: []checkin.Date{heard}},
 			}}}
@@ -247,36 +252,36 @@ func TestAMoversRevocationIsInDoubtOnlyIfItFollowsTheGapWhereItWasMade(t *testin
 	} {
 		r := &Revision{Event: theDip, Joint: []Cut{{Shard: 1, Through: 999}, {Shard: 2, Through: 999}}}
 		r.Around.Clocks.TrustWall = true
-		in := func(id shard.ID, last, revoked uint64, at unit.UTC) shard.Extract {
-			m := shard.Member{Applicant: shard.Applicant{ID: mover}, Index: 1, RevokedIndex: revoked}
+		in := func(id shard.ID, last, revoked uint64, at unit.UTC) extract.Extract {
+			m := roster.Member{Applicant: roster.Applicant{ID: mover}, Index: 1, RevokedIndex: revoked}
 			if revoked != 0 {
 				m.Revoked = at
 			}
-			gap := shard.Gap{After: last, From: checkin.Moment{Time: backup}, To: checkin.Moment{Time: restore}}
-			return shard.Extract{Shard: id, Members: []shard.Member{m}, Stays: []shard.Stay{{Device: mover, Moves: uint32(id - 1)}}, Gaps: []shard.Gap{gap}}
+			gap := logbook.LostTime{After: last, From: checkin.Moment{Time: backup}, To: checkin.Moment{Time: restore}}
+			return extract.Extract{Shard: id, Members: []roster.Member{m}, Stays: []moves.Stay{{Device: mover, Moves: uint32(id - 1)}}, Lost: []logbook.LostTime{gap}}
 		}
-		x := r.GatherMovers(2, []shard.Extract{in(1, 10, c.first, backup), in(2, 500, c.second, c.at)}).Extracts[0]
-		if hidden := (eventGaps{meeting: x.Gaps}).hide(&x.Members[0]); hidden != c.hidden {
+		x := r.GatherMovers(2, []extract.Extract{in(1, 10, c.first, backup), in(2, 500, c.second, c.at)}).Extracts[0]
+		if hidden := (eventGaps{meeting: x.Lost}).hide(&x.Members[0]); hidden != c.hidden {
 			t.Errorf("revoked %s: in doubt is %v", name, hidden)
 		}
 	}
 }
 
 // afterARestore returns a move that was made after a restore, which has forgotten the dip. The home's report has dates by some eras, of which 1 and 2 stand for its shards' last before that.
-func afterARestore(heard ...checkin.Era) []shard.Extract {
+func afterARestore(heard ...checkin.Era) []extract.Extract {
 	restored := theDip.End.Add(time.Hour)
 	extracts, eras := moveOf(restored.Add(time.Minute)), map[checkin.Era]checkin.Era{}
 	for i := range extracts {
 		x := &extracts[i]
 		from := checkin.Moment{Era: x.Timeline.Era(), Time: theDip.Start.Add(-time.Hour)}
 		x.Timeline.Advance(timeline.Reading{Index: 6, Clock: uint64(10 + i), Time: restored})
-		x.Gaps, eras[checkin.Era(x.Shard)] = []shard.Gap{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}, from.Era
+		x.Lost, eras[checkin.Era(x.Shard)] = []logbook.LostTime{{After: 5, From: from, To: checkin.Moment{Era: x.Timeline.Era(), Time: restored}}}, from.Era
 	}
 	report := checkin.Report{Number: 1, Crossing: theDip.Crossing, Dating: checkin.Dating{Era: extracts[0].Timeline.Era()}}
 	for _, era := range heard {
 		report.Dating.Others = append(report.Dating.Others, checkin.Date{Moment: checkin.Moment{Era: cmp.Or(eras[era], era), Time: theDip.Crossing}})
 	}
-	extracts[0].Reports = []shard.Filed{{Index: 7, Device: traveller, Report: report}}
+	extracts[0].Reports = []filing.Filed{{Index: 7, Device: traveller, Report: report}}
 	return extracts
 }
 

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 )
 
@@ -32,7 +33,7 @@ func TestBootsAreInOrderOnlyIfOneDiskCanHaveHeldBoth(t *testing.T) {
 	} {
 		undated := twin.between(50, 400)
 		c.before.Nonce, c.before.Number, undated.Nonce, undated.Number = 1, 5, 2, c.number
-		got := NewPlacer(around, new(shard.Extract)).Place([]*shard.Filed{{Report: c.before}, {Report: undated}})[1]
+		got := NewPlacer(around, new(extract.Extract)).Place([]*filing.Filed{{Report: c.before}, {Report: undated}})[1]
 		if got.Event != c.want || c.want == 0 && !got.Ambiguous() {
 			t.Errorf("%s: it is in event %d, want %d", name, got.Event, c.want)
 		}
@@ -46,8 +47,8 @@ func TestABlankCardsReportIsNotOfADipThatTheHomeHasReported(t *testing.T) {
 		for own, dip := range dips {
 			dated, blank := dip.dated(dip.at, 0.1), dips[1-own].between(10, 400)
 			dated.Nonce, dated.Number, blank.Nonce, blank.Number = 1, 2, 2, 1
-			for _, saved := range [][]*shard.Filed{{{Report: dated}, {Report: blank}}, {{Report: blank}, {Report: dated}}} {
-				got := NewPlacer(surroundingsOf(dips...), new(shard.Extract)).Place(saved)
+			for _, saved := range [][]*filing.Filed{{{Report: dated}, {Report: blank}}, {{Report: blank}, {Report: dated}}} {
+				got := NewPlacer(surroundingsOf(dips...), new(extract.Extract)).Place(saved)
 				if got[0].Event+got[1].Event != 3 {
 					t.Errorf("dips of %v s, with dip %d dated: they are in events %d and %d", length, own+1, got[0].Event, got[1].Event)
 				}
@@ -69,7 +70,7 @@ func TestAReportRulesOutOnlyTheTimeThatItSurelyTook(t *testing.T) {
 		"the other may be a false trip":   {changed(first.between(10, 150), func(r *checkin.Report) { r.LateStart, r.EarlyEnd = true, true }), first.between(10, 400)},
 	} {
 		reports[0].Nonce, reports[0].Number, reports[1].Nonce, reports[1].Number = 1, 2, 2, 1
-		got := NewPlacer(surroundingsOf(first, second), new(shard.Extract)).Place([]*shard.Filed{{Report: reports[0]}, {Report: reports[1]}})[1]
+		got := NewPlacer(surroundingsOf(first, second), new(extract.Extract)).Place([]*filing.Filed{{Report: reports[0]}, {Report: reports[1]}})[1]
 		if !got.Ambiguous() {
 			t.Errorf("%s: it is in event %d", name, got.Event)
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -22,7 +22,7 @@ func heldOn(number checkin.ReportNumber, crossing float64) checkin.Report {
 
 // Promises 8 and 10.
 func TestARecordSaysWhatWasAssumedOrNotMeasured(t *testing.T) {
-	var x extract
+	var x someHomes
 	var want []string
 	for _, c := range []struct {
 		name   string
@@ -83,7 +83,7 @@ func TestAWayBackEndsWhereTheNextActivationBegins(t *testing.T) {
 		before            unit.Watts
 		neighbour         float64
 	}{{100, 63_000, 0, 130}, {130, 120_000, 3000, 100.5}, {900, 120_000, 0, 0}} {
-		var x extract
+		var x someHomes
 		x.device("thrice", heldOn(1, 100), heldOn(2, 130), heldOn(3, 900))
 		stay := around.Dips[i].Stay
 		e := Event{ID: around.Dips[i].Event, Start: stay.From, Crossing: at(c.crossing), End: stay.To}
@@ -105,7 +105,7 @@ func TestARecordOfSeveralResponsesSaysWhatEachGave(t *testing.T) {
 	mixed.Notes.Other, mixed.Notes.Rebased = 4000*unit.Joule, true
 	carried.Version, carried.Notes.Other = 0, 4000*unit.Joule
 	lie.Version, lie.Notes.Other = 0, checkin.MaxEnergy
-	var x extract
+	var x someHomes
 	for _, report := range []checkin.Report{mixed, carried, lie} {
 		x.device("home", report)
 	}
@@ -118,7 +118,7 @@ func TestARecordOfSeveralResponsesSaysWhatEachGave(t *testing.T) {
 }
 
 func TestARecordSaysThatItsResponseWasLate(t *testing.T) {
-	var x extract
+	var x someHomes
 	for _, toFull := range []time.Duration{time.Second, 1001 * time.Millisecond} {
 		report := heldOn(1, 21)
 		report.ToFull = toFull
@@ -142,7 +142,7 @@ func TestOnlyAReportThatWasCutShortHasUnmeasuredTimeAfterItsEnd(t *testing.T) {
 		{false, nil, 20 * time.Second, 9 * time.Second},
 		{true, new(Stored), 20 * time.Second, 9 * time.Second},
 	} {
-		var x extract
+		var x someHomes
 		report := heldOn(1, 21)
 		report.EarlyEnd, report.Notes.Unmeasured = c.cut, c.stated
 		x.device("heater", report).Rating = 4000
@@ -183,7 +183,7 @@ func TestARecordSaysThatOnlyASlowRoundTripDatesItsPower(t *testing.T) {
 		report := &checkin.Report{LateStart: true, EarlyEnd: true, Duration: 2 * time.Second, Energy: 100_000}
 		report.Dating.Uncertainty = 700 * time.Millisecond
 		c.change(report)
-		record := Record{Member: new(shard.Member), Reports: []*checkin.Report{report}}
+		record := Record{Member: new(roster.Member), Reports: []*checkin.Report{report}}
 		if got := record.caveats(new(Revision)); slices.Contains(got, "loose_crossing") != c.loose {
 			t.Errorf("%s: it says %q", name, got)
 		}

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"prearm/internal/core/filing"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -60,7 +61,7 @@ func (all Guests) hostOf(home checkin.DeviceID, event EventID, savedIn shard.ID)
 }
 
 // offsetsOf returns those by which the statements placed a report.
-func (p *Placer) offsetsOf(f *shard.Filed) Offsets {
+func (p *Placer) offsetsOf(f *filing.Filed) Offsets {
 	if p.SavedIn == nil || len(p.around.Offsets) == 0 {
 		return p.around.Offsets
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -12,8 +14,8 @@ import (
 func settled(around Surroundings, basis Basis, event EventID, homes [][]checkin.Report) (statuses []Status) {
 	dip := around.Dips[event-1]
 	r := &Revision{Event: Event{ID: event, Start: dip.Stay.From, End: dip.Stay.To}, Around: around, Basis: basis}
-	read := func() *shard.Extract {
-		var x extract
+	read := func() *extract.Extract {
+		var x someHomes
 		for _, reports := range homes {
 			reports = slices.Clone(reports)
 			for i := range reports {
@@ -98,9 +100,9 @@ func TestAnEraThatShardsShareDatesAReportAsItsStatementDid(t *testing.T) {
 		"but not for another home, or another dip": {1, Guests{{8, 1, 2}, {9, 2, 2}}, 1},
 	} {
 		around.Guests = c.guests
-		placer := NewPlacer(around, new(shard.Extract))
-		placer.SavedIn = func(*shard.Filed) shard.ID { return c.savedIn }
-		if got := placer.Place([]*shard.Filed{{Device: 9, Report: r}})[0].Event; got != c.want {
+		placer := NewPlacer(around, new(extract.Extract))
+		placer.SavedIn = func(*filing.Filed) shard.ID { return c.savedIn }
+		if got := placer.Place([]*filing.Filed{{Device: 9, Report: r}})[0].Event; got != c.want {
 			t.Errorf("%s: it is placed in event %d", name, got)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -20,7 +20,7 @@ func TestAFleetIsNotPenalisedForWhatACoarseTraceCannotShow(t *testing.T) {
 		report := step(1, 7, unit.Megawatt, crossing, delay)
 		report.Power[1].After, report.Duration = delay+400*time.Millisecond, 11*time.Second
 		series := NewSeries(e)
-		series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+		series.Add([]Record{{Member: &roster.Member{}, Reports: []*checkin.Report{&report}}})
 		return series.Chart(trace, standing(contract.Static, 0)).Score(e).K()
 	}
 	for crossing := 20.05; crossing < 21; crossing += 0.1 {
@@ -43,7 +43,7 @@ func TestAFleetIsNotPenalisedForAShallowStepOrTwoSamplesASecond(t *testing.T) {
 				report := step(1, 7, unit.Megawatt, crossing, 300*time.Millisecond)
 				report.Power[1].After, report.Duration = 700*time.Millisecond, 13*time.Second
 				series := NewSeries(e)
-				series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+				series.Add([]Record{{Member: &roster.Member{}, Reports: []*checkin.Report{&report}}})
 				if k := series.Chart(trace, standing(contract.Static, 0)).Score(e).K(); k != want {
 					t.Errorf("with samples %v s apart, a response at %.2f s to %v Hz has the pay factor %.2f", period, crossing, low, k)
 				}
@@ -61,7 +61,7 @@ func TestAFleetIsNotPenalisedAsEarlyAgainstAFewSamplesASecond(t *testing.T) {
 			report := step(1, 7, unit.Megawatt, crossing, 260*time.Millisecond)
 			report.Power[1].After, report.Duration = 500*time.Millisecond, 13*time.Second
 			series := NewSeries(e)
-			series.Add([]Record{{Member: &shard.Member{}, Reports: []*checkin.Report{&report}}})
+			series.Add([]Record{{Member: &roster.Member{}, Reports: []*checkin.Report{&report}}})
 			if k := series.Chart(trace, standing(contract.Static, 0)).Score(e).K(); k != want {
 				t.Errorf("with samples %v s apart, a response at %.2f s has the pay factor %.2f", period, crossing, k)
 			}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/logbook"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -14,9 +16,9 @@ import (
 // The home may then have been in either region, unless they sold different products, and its report has the curve of only one.
 
 // reportsAfterGaps returns each device's dated reports, if any shard has forgotten some time.
-func reportsAfterGaps(extracts []shard.Extract) map[checkin.DeviceID][]checkin.Report {
+func reportsAfterGaps(extracts []extract.Extract) map[checkin.DeviceID][]checkin.Report {
 	reports := make(map[checkin.DeviceID][]checkin.Report)
-	if !slices.ContainsFunc(extracts, func(x shard.Extract) bool { return len(x.Gaps) > 0 }) {
+	if !slices.ContainsFunc(extracts, func(x extract.Extract) bool { return len(x.Lost) > 0 }) {
 		return reports
 	}
 	for i := range extracts {
@@ -93,7 +95,7 @@ func (r *Revision) reportedSpell() Span {
 
 // mayRepeat reports whether the visit was noted after a gap that meets the event, and has no date from within that.
 func (v visit) mayRepeat() bool {
-	return slices.ContainsFunc(v.gaps, func(g shard.Gap) bool { return g.After < v.Index && v.Since >= g.To.Time })
+	return slices.ContainsFunc(v.gaps, func(g logbook.LostTime) bool { return g.After < v.Index && v.Since >= g.To.Time })
 }
 
 // witness returns the visit in which a device made its reports of the event, if they say.

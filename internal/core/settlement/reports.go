@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/deposit"
 	"prearm/protocol/checkin"
 )
 
@@ -21,8 +21,8 @@ func NewReportsCSV(w io.Writer) ReportsCSV {
 }
 
 // Write adds the reports of one deposit.
-func (t ReportsCSV) Write(index uint64, deposit []byte) error {
-	err := shard.ReadDeposit(deposit, func(id checkin.DeviceID, r *checkin.Report) {
+func (t ReportsCSV) Write(index uint64, data []byte) error {
+	err := deposit.Read(data, func(id checkin.DeviceID, r *checkin.Report) {
 		crossing := ""
 		if r.Crossing != 0 {
 			crossing = r.Crossing.String()

@@ -3,7 +3,7 @@ package settlement
 import (
 	"slices"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -30,7 +30,7 @@ func (t *Tally) Search() *Search {
 
 // Add looks at one page. A report is passed over if its date puts it in an event that the live meter saw, or whose shape it has too,
 // or that is beyond the horizon.
-func (s *Search) Add(page *shard.Extract) {
+func (s *Search) Add(page *extract.Extract) {
 	placer := NewPlacer(s.revision.Around, page)
 	for i := range page.Reports {
 		r, home := &page.Reports[i].Report, page.Reports[i].Device

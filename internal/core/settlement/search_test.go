@@ -26,7 +26,7 @@ func TestAReportOfAnImportsShapeAtAnotherTimeMakesItsRecordUnplaced(t *testing.T
 		"and nine do, or its own sensor reads high": {slices.Concat(homes(9, likeDeep), homes(1, likeShallow)), 1},
 		"and a liar says otherwise, many times":     {slices.Concat(homes(1, likeShallow), homes(1, some(20, likeDeep)...)), 1},
 	} {
-		var x extract
+		var x someHomes
 		for _, reports := range c.homes {
 			x.device("home", reports...)
 		}
@@ -49,7 +49,7 @@ func TestAReportOfAnImportsShapeAtAnotherTimeMakesItsRecordUnplaced(t *testing.T
 // Promises 8 and 10. The recording is 13 s fast, so the honest report of the second dip is dated in the first.
 func TestFiveLiarsDoNotMakeASavedReportMissing(t *testing.T) {
 	deep, shallow := square{100, 3, 49.6}, square{113, 3, 49.75}
-	var x extract
+	var x someHomes
 	x.device("honest", shallow.dated(100, 0.05))
 	for range 5 {
 		x.device("liar", deep.dated(100, 0.05))

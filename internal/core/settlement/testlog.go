@@ -3,7 +3,8 @@ package settlement
 import (
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -35,7 +36,7 @@ func NewTestLog(s Span) *TestLog {
 }
 
 // Add adds the reports of an extract's members. Those of tests give the power, and real ones say who yielded.
-func (l *TestLog) Add(x *shard.Extract) {
+func (l *TestLog) Add(x *extract.Extract) {
 	reports := ByDevice(x)
 	for i := range x.Members {
 		record := Record{Member: &x.Members[i]}
@@ -45,7 +46,7 @@ func (l *TestLog) Add(x *shard.Extract) {
 			case !r.Test:
 				part.Yielded = part.Yielded || r.Crossing < l.span.To && endOf(r) > l.span.From
 			case l.span.widened(edgeMargin).Holds(r.Crossing):
-				shard.ClampReport(r, record.Rating) // a report from near a forgotten time is saved whole
+				filing.ClampReport(r, record.Rating) // a report from near a forgotten time is saved whole
 				record.Reports = append(record.Reports, r)
 				part.Until = max(part.Until, endOf(r).Sub(l.span.From))
 				if !r.OnFallback() {

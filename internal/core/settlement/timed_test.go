@@ -26,7 +26,7 @@ func timedEnergy(trace Trace, crossing float64) (settled, given unit.Millijoules
 	report := step(1, 7, 3000, crossing, 200*time.Millisecond)
 	report.Curve.Rules = contract.NordicFFR.Rules
 	report.Duration, report.Depth, report.Energy = 31*time.Second, 102, unit.Watts(3000).For(30*time.Second)
-	var x extract
+	var x someHomes
 	x.device("honest", report).Rating = 3000
 	e := m.Events[0]
 	spell := m.Spell(e)
@@ -108,7 +108,7 @@ func TestOverlappingReportsEarnNoTimeTwice(t *testing.T) {
 	m := watchingFor(contract.NordicFFR, append(trace, corners(300, 50)...).sampled(Tick))
 	var settled unit.Millijoules
 	for _, e := range m.Events {
-		var x extract
+		var x someHomes
 		x.device("liar", reports...).Rating = rating
 		spell := m.Spell(e)
 		r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/extract"
 	"prearm/protocol/checkin"
 )
 
@@ -50,7 +50,7 @@ func (t *Tally) Compare() *Comparison {
 }
 
 // Add compares some homes' reports. It must be given all of a home's at once.
-func (c *Comparison) Add(x *shard.Extract) {
+func (c *Comparison) Add(x *extract.Extract) {
 	placer := NewPlacer(c.revision.Around, x)
 	for home, reports := range ByDevice(x) {
 		clues := slices.DeleteFunc(placer.Place(reports), func(p Placement) bool {

@@ -17,7 +17,7 @@ func datedBy(recording Trace, timed bool, homes [][]checkin.Report) (time.Durati
 	if err != nil {
 		return 0, err
 	}
-	var x extract
+	var x someHomes
 	for _, reports := range homes {
 		reports = slices.Clone(reports)
 		for i := range reports {

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -24,8 +25,8 @@ func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
 	for perHome, heaters := range map[unit.Watts][2]int{600: {5, 11}, 900: {10, 20}, 1300: {15, 30}} {
 		w := newWorld(t, 1, static, 1000)
 		r, share := w.regions[0], 1000*perHome
-		w.reorder(r, func(o *shard.Assignment) { o.Share = share })
-		w.steady().reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
+		w.reorder(r, func(o *directive.Assignment) { o.Share = share })
+		w.steady().reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 		least := w.leastDeliverable(10 * time.Minute)
 		held, pool := heldByKind(r), r.Summary().Pool
 		if part := held[checkin.WaterHeater]; held[checkin.EVCharger] > 0 || part < share.Percent(heaters[0]) || part > share.Percent(heaters[1]) {
@@ -46,7 +47,7 @@ func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
 func TestALongTimedProductGoesToNoLoad(t *testing.T) {
 	w := newWorld(t, 1, static.Under(contract.GBStaticFFR), 600).drain()
 	r := w.regions[0]
-	w.reorder(r, func(o *shard.Assignment) { o.Band = plan.UsualBand })
+	w.reorder(r, func(o *directive.Assignment) { o.Band = plan.UsualBand })
 	for _, h := range r.homes {
 		h.speaks = watching(contract.GBStaticFFR.Rules.Band())
 	}
@@ -86,7 +87,7 @@ func TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth(t *testing.T) {
 			if share < r.Summary().Pool.Of(checkin.Battery).Offered.Percent(90) {
 				t.Errorf("fleet %d may sell only %d W of %v", seed, share, r.Summary().Pool)
 			}
-			w.reorder(r, func(o *shard.Assignment) { o.Share = share })
+			w.reorder(r, func(o *directive.Assignment) { o.Share = share })
 			w.run(static.Lease)
 			for level := range plan.Deepest + 1 {
 				got, owed := w.inForce(r, level.Frequency()), plan.Curve{Watts: share, Shape: plan.Line}.At(level.Frequency())
@@ -109,7 +110,7 @@ func TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance(t *testing.T) {
 				h.offer = h.Rating
 			}
 		}
-		w.reorder(r, func(o *shard.Assignment) { o.Share = share })
+		w.reorder(r, func(o *directive.Assignment) { o.Share = share })
 		w.run(time.Minute)
 		fit, watts := r.Summary().Pool.Fit(contract.Static, share), w.inForce(r, plan.Full)
 		switch {
@@ -148,12 +149,12 @@ func TestAnOldAgentGetsAShareOnlyOfWhatItAnswersRightly(t *testing.T) {
 			return a.Plan
 		}
 		before := ask(holding(1, plan.Plan{}))
-		w.reorder(r, func(o *shard.Assignment) { o.Terms, o.Band = static.Under(c.product), c.band })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms, o.Band = static.Under(c.product), c.band })
 		q := holding(2, before)
 		q.OwnRelease = false
 		after := ask(q)
 		d, _ := r.Device(r.homes[0].ID)
-		if before.Curve.Watts == 0 || after.Curve.Watts > 0 != c.serves || d.Cause == shard.CauseOldAgent == c.serves {
+		if before.Curve.Watts == 0 || after.Curve.Watts > 0 != c.serves || d.Cause == roster.CauseOldAgent == c.serves {
 			t.Errorf("%s: it had %v, is sent %v, and its cause is %d", name, before.Curve, after.Curve, d.Cause)
 		}
 		if s := r.Summary(); s.Metered.OldAgents != 1 || len(s.NamedOldAgents) != 1 || s.NamedOldAgents[0] != r.homes[0].Name {
@@ -184,8 +185,8 @@ func TestDevicesThatMayRunTheFirstReleaseAreCountedOnALine(t *testing.T) {
 func TestAnOldAgentPlaysNoTest(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	start := unit.UTC(1_800_000_000_000).Add(w.now + time.Minute)
-	w.reorder(w.regions[0], func(o *shard.Assignment) {
-		o.Test = shard.Test{Signed: "signal", Start: start, End: start.Add(time.Minute)}
+	w.reorder(w.regions[0], func(o *directive.Assignment) {
+		o.Test = directive.Test{Signed: "signal", Start: start, End: start.Add(time.Minute)}
 	})
 	for i, c := range []struct {
 		held       unit.UTC
@@ -219,8 +220,8 @@ func TestAnOldAgentsDrawCountsOnlyIfItWasMeasured(t *testing.T) {
 func TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
 	start := unit.UTC(1_800_000_000_000).Add(w.now + time.Minute)
-	w.reorder(w.regions[0], func(o *shard.Assignment) {
-		o.Test = shard.Test{Signed: "signal", Start: start, End: start.Add(time.Minute)}
+	w.reorder(w.regions[0], func(o *directive.Assignment) {
+		o.Test = directive.Test{Signed: "signal", Start: start, End: start.Add(time.Minute)}
 	})
 	for i, c := range []struct {
 		program string

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"prearm/internal/core/directive"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -62,7 +63,7 @@ func (s *Shard) endWatches() {
 }
 
 // turnWatches comes before a new assignment is taken.
-func (s *Shard) turnWatches(next *Assignment) {
+func (s *Shard) turnWatches(next *directive.Assignment) {
 	if old := &s.assignment; old.Revision != 0 && old.Terms.Product.Rules.Band() > next.Terms.Product.Rules.Band() {
 		s.watchPlans(old.Terms.Product.Rules.Band())
 	}

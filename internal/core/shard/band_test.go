@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
@@ -33,7 +34,7 @@ func watching(band plan.Band) func(*checkin.Request) {
 func firstHomeLeaves(t *testing.T, sold contract.Product, first, others func(*checkin.Request)) (*world, *region) {
 	w := newWorld(t, 1, static.Under(sold), 40)
 	r := w.regions[0]
-	w.reorder(r, func(a *shard.Assignment) { a.Band, a.FirstBand = wide, wide })
+	w.reorder(r, func(a *directive.Assignment) { a.Band, a.FirstBand = wide, wide })
 	for _, h := range r.homes {
 		h.offer, h.speaks = 0, others
 	}
@@ -71,7 +72,7 @@ func TestCalmIsEvidenceOnlyOfTheBandInWhichItWasSeen(t *testing.T) {
 
 func TestAnEarlierProductsBandIsWatchedUntilItsPlansAreOver(t *testing.T) {
 	w, r := firstHomeLeaves(t, high, watching(0), watching(0))
-	w.reorder(r, func(a *shard.Assignment) { a.Terms = static })
+	w.reorder(r, func(a *directive.Assignment) { a.Terms = static })
 	if w.run(2 * static.Lease); r.Summary().Ceiling[plan.Deepest] == 0 {
 		t.Error("calm over 49.85 Hz has ended a response of a higher product")
 	}
@@ -123,7 +124,9 @@ func TestOnlyHomesThatPlayATestCanSayThatItsSignalIsCalm(t *testing.T) {
 			})
 			order := func(lasts time.Duration) {
 				start := r.Summary().Time.Add(time.Second)
-				w.reorder(r, func(a *shard.Assignment) { a.Test = shard.Test{Signed: "signed", Start: start, End: start.Add(lasts)} })
+				w.reorder(r, func(a *directive.Assignment) {
+					a.Test = directive.Test{Signed: "signed", Start: start, End: start.Add(lasts)}
+				})
 				if w.run(time.Second); c.played {
 					held = start
 				}

@@ -5,15 +5,18 @@ import (
 	"strings"
 	"testing"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 )
 
 func TestAPanicNamesTheDeviceThatWasBeingServed(t *testing.T) {
 	s, id := New(1), checkin.Place("home", []ID{1})
-	entry := Entry{Stamp: ledger.Stamp{Term: 1}, Time: 1, Order: &Order{Enroll: []Applicant{{ID: id, Name: "home", Rating: 1000}}}}
+	entry := Entry{Stamp: ledger.Stamp{Term: 1}, Time: 1, Order: &directive.Order{Enroll: []roster.Applicant{{ID: id, Name: "home", Rating: 1000}}}}
 	s.Apply(1, 1, &entry, false)
-	s.roster.members = nil // as a bug might leave it
+	s.cabinet = filing.Cabinet{} // as a bug might leave it
 	request := checkin.Request{Number: 1, Reports: []checkin.Report{{Number: 1}}}
 	entry.Order = nil
 	entry.CheckIns = Batch{}.Append(id, request.Append(nil))

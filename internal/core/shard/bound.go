@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
@@ -31,7 +32,7 @@ func (c *contact) rated(switched bool) bound {
 func (c *contact) allowShare(offer unit.Watts, switched, suited bool) bound {
 	rated := c.rated(switched)
 	if offer > 0 && rated.of(offer) == 0 {
-		c.about.reason = checkin.Reason(CauseOverRating)
+		c.about.reason = checkin.Reason(roster.CauseOverRating)
 		return bound{}
 	}
 	if c.benched() || !suited {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -19,16 +20,16 @@ func (w *world) putFirst(is func(*home) bool) *home {
 }
 
 func (w *world) rerate(h *home, rating unit.Watts) {
-	w.commit(w.regions[0], shard.Entry{Order: &shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{h.ID}, Rating: rating}}})
+	w.commit(w.regions[0], shard.Entry{Order: &directive.Order{Edit: &directive.Edit{Devices: []checkin.DeviceID{h.ID}, Rating: rating}}})
 }
 
 func TestALimitBoundsAHomesNextPlanWhateverItIsDoing(t *testing.T) {
 	rerate := func(w *world, h *home) { w.rerate(h, 500) }
 	suspend := func(w *world, h *home) {
-		w.commit(w.regions[0], shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: shard.Suspend, Device: h.ID}}})
+		w.commit(w.regions[0], shard.Entry{Order: &directive.Order{Suspension: directive.Suspension{Action: directive.Suspend, Device: h.ID}}})
 	}
 	noLoads := func(w *world, _ *home) {
-		w.reorder(w.regions[0], func(o *shard.Assignment) { o.Terms.Product.BatteriesOnly = true })
+		w.reorder(w.regions[0], func(o *directive.Assignment) { o.Terms.Product.BatteriesOnly = true })
 	}
 	for name, c := range map[string]struct {
 		switched    bool
@@ -63,7 +64,7 @@ func TestANewRatingBoundsAHomesFallback(t *testing.T) {
 		h := w.putFirst(func(h *home) bool {
 			return h.Kind.Switched() == switched && h.Fallback.Watts <= 100 && checkin.FallbackLimit(h.ID, h.Kind, h.Rating) > 0
 		})
-		w.reorder(w.regions[0], func(o *shard.Assignment) { o.Share *= 10 })
+		w.reorder(w.regions[0], func(o *directive.Assignment) { o.Share *= 10 })
 		state := checkin.FallbackState{Limit: checkin.FallbackLimit(h.ID, h.Kind, h.Rating), Held: h.Fallback.Watts}
 		_, a, _ := w.ask(checkin.Request{Number: 1, Fallback: state})
 		w.rerate(h, 100)

@@ -6,6 +6,7 @@ import (
 
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/moves"
 	"prearm/protocol/checkin"
 )
 
@@ -47,14 +48,14 @@ func (d draw) leaseCut(period time.Duration) time.Duration {
 
 // scheduleNext decides when the device is to be heard from again.
 func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool) {
-	period := s.assignment.period(s.timeline.Now)
+	period := s.assignment.Period(s.log.Now)
 	c.confirm = a.Sent.Curve != a.Held.Curve || a.Sent.Sustain > a.Held.Sustain || a.MissedPlan() || s.ledger.SureFor(a) < 2*period ||
-		c.travel.presence == Leaving && c.fallbacks.sent < c.fallbacks.held
+		c.travel.Presence() == moves.Leaving && c.fallbacks.sent < c.fallbacks.held
 
 	if a.Offer > a.Sent.Curve.Watts {
 		// A gap stays open until a device with spare power checks in, so in a small shard those check
 		// in more often.
-		period = min(period, max(2*recallDelay, time.Duration(s.enrolled())*maxCheckInGap))
+		period = min(period, max(2*recallDelay, time.Duration(s.roster.Served())*maxCheckInGap))
 		if s.loans.fleetHandingOver || s.loans.recalling || s.waitsToFill() {
 			period = min(period, max(2*recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 		}

@@ -213,13 +213,13 @@ func (p *poll) reopen(now unit.Instant, against int) {
 }
 
 // present counts the devices that can vote. For a lease after an upgrade the ledger may not know all that have gone.
-func (s *Shard) present() int { return min(s.ledger.Present-s.ledger.Leavers, s.enrolled()) }
+func (s *Shard) present() int { return min(s.ledger.Present-s.ledger.Leavers, s.roster.Served()) }
 
 // enoughVoters reports whether the homes that are heard can outvote a liar. The few that a cut has missed
 // cannot, and the rest of the fleet then decides (promise 8). They still count as many until the others' leases end,
 // but the shard is silent meanwhile.
 func (s *Shard) enoughVoters() bool {
-	return s.present() >= min(s.enrolled()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
+	return s.present() >= min(s.roster.Served()/10, minVoters) && s.ledger.Now.Slow >= s.calm.returnBy
 }
 
 // result returns the evidence of the last poll that said yes.
@@ -252,13 +252,13 @@ func (s *Shard) noteRest(word ledger.Calm) {
 
 // silent reports whether hardly any device has been heard for three quarters of a
 // check-in period. A shard of a few devices is given longer.
-func (s *Shard) silent() bool { return s.enrolled() > 0 && s.ledger.Now.Slow > s.silentAfter() }
+func (s *Shard) silent() bool { return s.roster.Served() > 0 && s.ledger.Now.Slow > s.silentAfter() }
 
 // silentAfter returns when, on the slow clock, the shard is silent unless more devices are heard.
 func (s *Shard) silentAfter() unit.Instant {
 	period := s.assignment.Terms.CheckIn
-	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(max(1, s.enrolled())))
-	return max(max(s.calm.heard, s.roster.openedAt).Add(timeout), s.calm.dueByOldPeriod)
+	timeout := max(minSilenceTimeout, period*3/4+4*period/time.Duration(max(1, s.roster.Served())))
+	return max(max(s.calm.heard, s.openedAt).Add(timeout), s.calm.dueByOldPeriod)
 }
 
 // allowForOldPeriod keeps the moment at which the shard would be silent, as the check-in period is

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
@@ -139,7 +141,7 @@ func TestSuspendedHomesThatCheckInAreNotCutOff(t *testing.T) {
 	w := armed(t, 1, static, 300)
 	r := w.regions[0]
 	for _, h := range r.homes[:285] {
-		w.commit(r, shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: shard.Suspend, Device: h.ID}}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Suspension: directive.Suspension{Action: directive.Suspend, Device: h.ID}}})
 	}
 	w.run(time.Minute, func() {
 		if s := r.Summary(); s.Suspended != 285 || s.CutOff() {
@@ -186,11 +188,11 @@ func TestAShardWithAbsentHomesIsNotSilentWhenMostOthersHaveGone(t *testing.T) {
 		h.dark = true
 	}
 	w.run(2 * static.Lease)
-	var gone []shard.Revoked
+	var gone []roster.Revoked
 	for _, h := range r.homes[20:400] {
-		gone, h.dark = append(gone, shard.Revoked{Device: h.ID}), true
+		gone, h.dark = append(gone, roster.Revoked{Device: h.ID}), true
 	}
-	w.commit(r, shard.Entry{Order: &shard.Order{Revoke: gone}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Revoke: gone}})
 	w.run(static.Lease, func() {
 		if r.Summary().Silent {
 			t.Fatal("it is silent, though every home that it has left with a lease checks in")

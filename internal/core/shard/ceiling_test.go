@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
@@ -20,12 +22,12 @@ func TestAReportThatIsNotYetProvedKeepsRoomForItsResponse(t *testing.T) {
 	w.quiet = false
 	r := w.regions[0]
 	_, old, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 	_, line, _ := w.ask(checkin.Request{Number: 2, Offer: 1000, Version: old.Plan.Version, Curve: old.Plan.Curve, Left: time.Minute, Holding: old.Plan.Curve})
 	q := checkin.Request{Number: 3, AckOnly: true, Version: line.Plan.Version, Holding: old.Plan.Curve, Reports: []checkin.Report{{Number: 1}}}
-	w.reorder(r, func(o *shard.Assignment) { o.Share = 0 })
+	w.reorder(r, func(o *directive.Assignment) { o.Share = 0 })
 	e := w.stamped(r, shard.Entry{CheckIns: shard.Batch{}.Append(r.homes[0].ID, q.Append(nil))})
-	e.Proved = new(shard.Marks)
+	e.Proved = new(proof.Marks)
 	r.Apply(r.index+1, r.term, &e, false)
 	if got := r.Summary().OwnExcess.Percent(contract.CeilingPercent); line.Plan.Curve.Watts != 1000 || got < 1000 {
 		t.Errorf("%d W of the line are counted, for a response of %v", got, line.Plan.Curve)
@@ -46,7 +48,7 @@ func TestWhatIsCalledSellableCanBeArmed(t *testing.T) {
 		share unit.Watts
 		armed bool
 	}{{sellable, true}, {sellable.Percent(130), false}} {
-		w.reorder(r, func(o *shard.Assignment) { o.Share = c.share })
+		w.reorder(r, func(o *directive.Assignment) { o.Share = c.share })
 		if w.run(2 * time.Minute); r.floor() >= 97 != c.armed {
 			t.Errorf("%d W were called sellable, and %.1f%% of %d W are armed", sellable, r.floor(), c.share)
 		}
@@ -65,7 +67,7 @@ func shrinkBesideAFalseStep(t *testing.T, percent int, within time.Duration) {
 		l.ask(q)
 	})
 	w.run(time.Minute, stuck)
-	w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(percent) })
+	w.reorder(r, func(o *directive.Assignment) { o.Share = o.Share.Percent(percent) })
 	w.run(within, stuck)
 	if s := r.Summary(); !s.Shrunk || s.Floor[plan.Deepest] < r.assignment.Share.Percent(97)-l.Rating {
 		t.Errorf("%.1f%% of %d W are armed, and the change has ended: %v", r.floor(), r.assignment.Share, s.Shrunk)
@@ -205,7 +207,7 @@ func TestALoanGoesFirstWhereItCanBeFilled(t *testing.T) {
 		offering(w.regions[1], 2000, 50)
 		offering(w.regions[2], battery, 0)
 		for _, r := range w.regions {
-			w.reorder(r, func(o *shard.Assignment) { o.Cover = 100 })
+			w.reorder(r, func(o *directive.Assignment) { o.Cover = 100 })
 		}
 		w.run(time.Minute)
 		w.regions[0].cut = true
@@ -222,7 +224,7 @@ func TestARegionLendsWhatOnlyWastefulLoadsCouldFill(t *testing.T) {
 	w := newWorld(t, 1, static, 200, 200)
 	offering(w.regions[0], 500, 50)
 	offering(w.regions[1], 4000, 0)
-	w.reorder(w.regions[1], func(o *shard.Assignment) { o.Cover = 100 })
+	w.reorder(w.regions[1], func(o *directive.Assignment) { o.Cover = 100 })
 	if w.run(2 * static.Lease); w.floor() < (2 * w.regions[0].assignment.Share).Percent(97) {
 		t.Errorf("%d W are armed", w.floor())
 	}
@@ -270,7 +272,7 @@ func (w *world) seldomHeard(r *region) func() {
 
 // mostAfterHalving halves the share of such homes, and returns the most that is valid in the second lease after that.
 func (w *world) mostAfterHalving(r *region) (most unit.Watts) {
-	w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+	w.reorder(r, func(o *directive.Assignment) { o.Share /= 2 })
 	w.run(r.assignment.Terms.Lease, w.seldomHeard(r))
 	w.run(r.assignment.Terms.Lease, w.seldomHeard(r), func() { most = max(most, w.inForce(r, plan.Full)) })
 	return most

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/metering"
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -35,8 +37,8 @@ func (w *world) hearsAtSpeed(home int, offer, reach unit.Watts, fullWithin time.
 
 func TestASaleIsSharedByReachAndNotByCharge(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
-	r, sale := w.regions[0], shard.Sale{Watts: 3000, Sustain: 20 * time.Minute, Turned: true}
-	r.assignment.Share, r.assignment.Outlook = 0, shard.Outlook{Next: sale, From: r.Summary().Time.Add(time.Hour)}
+	r, sale := w.regions[0], directive.Sale{Watts: 3000, Sustain: 20 * time.Minute, Turned: true}
+	r.assignment.Share, r.assignment.Outlook = 0, directive.Outlook{Next: sale, From: r.Summary().Time.Add(time.Hour)}
 	want := func(who string, got plan.Coming, watts unit.Watts, in time.Duration) {
 		t.Helper()
 		if got.Watts != watts || got.In != in {
@@ -51,7 +53,7 @@ func TestASaleIsSharedByReachAndNotByCharge(t *testing.T) {
 	want("a battery that claims a megawatt", w.hears(6, 0, unit.Megawatt), 1500, time.Hour)
 	want("one that is no longer managed", w.hears(6, 0, 0), 0, 0)
 
-	r.assignment.Outlook.Running = shard.Sale{Watts: 1000, Sustain: static.Sustain}
+	r.assignment.Outlook.Running = directive.Sale{Watts: 1000, Sustain: static.Sustain}
 	want("a home that lacks charge for the running sale, beside 4 kW that is unmanaged,", w.hears(0, 0, 2000), 275, 0)
 	want("one that has it", w.hears(0, 275, 2000), 1100, time.Hour)
 
@@ -63,7 +65,7 @@ func TestASaleIsSharedByReachAndNotByCharge(t *testing.T) {
 		t.Errorf("a snapshot turns %+v into %+v", was, got)
 	}
 	w.now += 2 * static.Lease
-	if w.commit(r, shard.Entry{}); r.Summary().Metered.Managed != (shard.Managed{}) {
+	if w.commit(r, shard.Entry{}); r.Summary().Metered.Managed != (metering.Managed{}) {
 		t.Errorf("silent homes still count: %+v", r.Summary().Metered.Managed)
 	}
 }
@@ -71,8 +73,8 @@ func TestASaleIsSharedByReachAndNotByCharge(t *testing.T) {
 func TestASlowBatteryGetsReadyOnlyForASaleThatTakesIt(t *testing.T) {
 	for takes, want := range map[bool][2]unit.Watts{true: {1100, 1100}, false: {2200, 0}} {
 		w := newWorld(t, 1, static, 10)
-		r, sale := w.regions[0], shard.Sale{Watts: 2000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: takes}
-		r.assignment.Share, r.assignment.Outlook = 0, shard.Outlook{Next: sale, From: r.Summary().Time.Add(time.Hour)}
+		r, sale := w.regions[0], directive.Sale{Watts: 2000, Sustain: 20 * time.Minute, Turned: true, TakesSlow: takes}
+		r.assignment.Share, r.assignment.Outlook = 0, directive.Outlook{Next: sale, From: r.Summary().Time.Add(time.Hour)}
 		w.hears(0, 0, 4000)
 		slow := w.hearsAtSpeed(1, 0, 4000, 2*time.Second)
 		if got := [2]unit.Watts{w.hears(0, 0, 4000).Watts, slow.Watts}; got != want {

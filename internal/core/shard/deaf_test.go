@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -33,7 +33,7 @@ func TestAHomeThatPlaysDeafHoldsUpNoChangeOfContract(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, l := armedLiar(t, static, 0)
 			r := w.regions[0]
-			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
+			w.reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 			w.run(30*time.Minute, w.every(c.interval, keepPlan(l, l.held, l.Rating, c.left)))
 			if s := r.Summary(); !s.Shrunk {
 				t.Errorf("half an hour after the change, %d W are in the ceiling at 49.799 Hz. Shrunk: %v; suspects: %d",
@@ -95,7 +95,7 @@ func TestOneStuckResponseDoesNotHoldUpASmallerDroopShare(t *testing.T) {
 		i := slices.IndexFunc(r.homes, func(h *home) bool { return h.plan.Curve.Level > 0 })
 		r.homes[i].stuck = r.homes[i].plan.Curve
 		w.run(time.Minute)
-		w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(60) })
+		w.reorder(r, func(o *directive.Assignment) { o.Share = o.Share.Percent(60) })
 		w.run(3 * time.Minute)
 		stuck := r.homes[i].stuck
 		if s := r.Summary(); s.Learning || s.Excess > stuck.Watts*unit.Watts(plan.Deepest)/unit.Watts(stuck.Level) {

@@ -6,6 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -55,14 +60,14 @@ func (m *mover) respond(r *region, d time.Duration) {
 	}
 }
 
-func (m *mover) order(r *region, t shard.Transfer) {
-	m.commit(r, shard.Entry{Order: &shard.Order{Transfer: &t}})
+func (m *mover) order(r *region, t moves.Transfer) {
+	m.commit(r, shard.Entry{Order: &directive.Order{Transfer: &t}})
 }
 
 func (m *mover) leaves(r *region) (parcel []byte) {
 	id := []checkin.DeviceID{m.ID}
 	m.now += time.Hour
-	m.order(r, shard.Transfer{Leave: id, Release: id})
+	m.order(r, moves.Transfer{Leave: id, Release: id})
 	where, _ := r.Whereabouts(id)
 	if where[0].Parcel == nil {
 		m.t.Fatalf("it is not released: %+v", where)
@@ -71,7 +76,7 @@ func (m *mover) leaves(r *region) (parcel []byte) {
 }
 
 func (m *mover) arrives(r *region, parcel []byte) {
-	m.order(r, shard.Transfer{Adopt: [][]byte{parcel}})
+	m.order(r, moves.Transfer{Adopt: [][]byte{parcel}})
 }
 
 // Promise 4. The old shard may have lost any of them. The young one is not as old as they are long.
@@ -116,8 +121,8 @@ func TestASalvagedReportOfAMoverIsNotCalledSavedUntilItIs(t *testing.T) {
 	parcel := m.leaves(m.old)
 	m.young.assignment.Epoch++
 	m.arrives(m.young, parcel)
-	x := shard.Extract{Reports: []shard.Filed{{Index: 1, Device: m.ID, Report: m.receipts[0]}}}
-	order := shard.Order{Resave: x.Resavings(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))[0]}
+	x := extract.Extract{Reports: []filing.Filed{{Index: 1, Device: m.ID, Report: m.receipts[0]}}}
+	order := directive.Order{Resave: x.Resavings(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))[0]}
 	before, _ := m.young.Vet(order)
 	stored := storedIn(t, m.commit(m.young, shard.Entry{Order: &order}))
 	if after, _ := m.young.Vet(order); len(before.Saved) != 0 || len(stored) != 1 || len(after.Saved) != 1 {
@@ -129,7 +134,7 @@ func TestASalvagedReportOfAMoverIsNotCalledSavedUntilItIs(t *testing.T) {
 func TestATheftLeavesAMoverTheTimeSinceItsEnrolment(t *testing.T) {
 	m := newMover(t, 0)
 	m.arrives(m.young, m.leaves(m.old))
-	m.reorder(m.young, func(o *shard.Assignment) { o.LastTheft++ })
+	m.reorder(m.young, func(o *directive.Assignment) { o.LastTheft++ })
 	m.send(m.young, checkin.Report{Number: 1, Duration: 30 * time.Minute})
 }
 
@@ -138,19 +143,19 @@ func TestAHomeThatIsStillServedIsTakenBackWithWhatChangedWhileItWasAway(t *testi
 	m := newMover(t, 1)
 	id, backup := []checkin.DeviceID{m.ID}, m.old.Snapshot()
 	m.arrives(m.young, m.leaves(m.old))
-	m.commit(m.young, shard.Entry{Order: &shard.Order{Edit: &shard.Edit{Devices: id, Rating: 2400, Retag: true, Tags: "mill"}}})
-	m.commit(m.young, shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: shard.Suspend, Device: m.ID}}})
+	m.commit(m.young, shard.Entry{Order: &directive.Order{Edit: &directive.Edit{Devices: id, Rating: 2400, Retag: true, Tags: "mill"}}})
+	m.commit(m.young, shard.Entry{Order: &directive.Order{Suspension: directive.Suspension{Action: directive.Suspend, Device: m.ID}}})
 	parcel := m.leaves(m.young)
 	m.restore(m.old, backup)
-	m.order(m.old, shard.Transfer{Leave: id})
+	m.order(m.old, moves.Transfer{Leave: id})
 	m.arrives(m.old, parcel)
 	m.arrives(m.old, parcel)
 	where, _ := m.old.Whereabouts(id)
 	seen, _ := m.old.Lookup(id)
-	if d := seen[0]; where[0].Presence != shard.Here || d.Rating != 2400 || d.Tags != "mill" || d.State != shard.StateSuspended {
+	if d := seen[0]; where[0].Presence != moves.Here || d.Rating != 2400 || d.Tags != "mill" || d.State != roster.StateSuspended {
 		t.Errorf("it is %+v: %+v", where[0], d)
 	}
-	stays := m.old.BeginExtract(shard.Query{Movers: true, Through: m.old.index}).Stays
+	stays := m.old.BeginExtract(extract.Query{Movers: true, Through: m.old.index}).Stays
 	if len(stays) != 2 || stays[0].Moves != 0 || stays[1].Moves != 2 {
 		t.Errorf("its stays are %+v", stays)
 	}
@@ -161,8 +166,8 @@ func TestANameIsErasedInAShardThatHasForgottenItsHomesLeaving(t *testing.T) {
 	w := armed(t, 1, static, 10)
 	r := w.regions[0]
 	ids := []checkin.DeviceID{r.homes[0].ID, r.homes[1].ID}
-	w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Leave: ids[:1]}}})
-	w.commit(r, shard.Entry{Order: &shard.Order{Edit: &shard.Edit{Devices: ids, Forget: true}}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Transfer: &moves.Transfer{Leave: ids[:1]}}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Edit: &directive.Edit{Devices: ids, Forget: true}}})
 	if seen, _ := r.Lookup(ids); seen[0].Name != "" || seen[1].Name == "" {
 		t.Errorf("the leaver is named %q, and the home that stays %q", seen[0].Name, seen[1].Name)
 	}

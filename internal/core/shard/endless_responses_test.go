@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/unit"
 )
 
@@ -32,7 +32,7 @@ func TestPlansMakeWayForResponsesThatNeverEnd(t *testing.T) {
 	}
 	w.run(time.Minute, lies...)
 
-	w.reorder(r, func(o *shard.Assignment) { o.Share = share })
+	w.reorder(r, func(o *directive.Assignment) { o.Share = share })
 	least := r.floor()
 	w.run(static.Lease, append(lies, func() { least = min(least, r.floor()) })...)
 	if s := r.Summary(); !s.Shrunk {

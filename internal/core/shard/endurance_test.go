@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
@@ -44,7 +45,7 @@ func TestOnlyPlansThatMeetTheTermsAreReportedAsArmed(t *testing.T) {
 		_, a, _ := w.ask(holding(1, plan.Plan{}))
 		w.ask(holding(2, a.Plan))
 		unaware := r.Summary()
-		w.reorder(r, func(o *shard.Assignment) { o.Terms = c.to })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms = c.to })
 		w.commit(r, shard.Entry{})
 		for _, s := range []shard.Summary{unaware, r.Summary()} {
 			if armed := s.FloorUnder(c.to)[plan.Deepest]; armed > 0 != c.counts || s.Floor[plan.Deepest]+s.EarlierFloor != 2000 {
@@ -59,7 +60,7 @@ func TestALongResponseIsLeftOverUntilItEndsThoughItsHomeHasAShortPlan(t *testing
 	w := newWorld(t, 1, selling(contract.GBStaticFFR), 10)
 	r := w.regions[0]
 	_, long, _ := w.ask(holding(1, plan.Plan{}))
-	w.reorder(r, func(o *shard.Assignment) { o.Terms = selling(contract.NordicFFR) })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms = selling(contract.NordicFFR) })
 	q := holding(2, long.Plan)
 	q.Offer = long.Plan.Curve.Watts
 	_, short, _ := w.ask(q)
@@ -84,8 +85,8 @@ func TestALongResponseIsLeftOverUntilItEndsThoughItsHomeHasAShortPlan(t *testing
 
 func TestAHomeThatLacksAWideningGetsPlansThatItCanTake(t *testing.T) {
 	w := newWorld(t, 1, selling(contract.NordicFFR), 10)
-	w.reorder(w.regions[0], func(o *shard.Assignment) {
-		o.Widening = shard.Widening{Issued: 1000, Needed: true, Sustain: 15 * time.Minute}
+	w.reorder(w.regions[0], func(o *directive.Assignment) {
+		o.Widening = directive.Widening{Issued: 1000, Needed: true, Sustain: 15 * time.Minute}
 	})
 	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000}); a.Plan.Version == 0 || a.Plan.Curve.Watts != 0 || a.Plan.Sustain != 15*time.Minute {
 		t.Errorf("it got %+v", a.Plan)
@@ -100,7 +101,7 @@ func TestAResponseIsLeftOverOnlyInItsOwnProduct(t *testing.T) {
 	q.Frozen, q.Holding = true, long.Plan.Curve
 	w.ask(q)
 	for _, terms := range []contract.Terms{selling(contract.NordicFFR), static} {
-		w.reorder(r, func(o *shard.Assignment) { o.Terms = terms })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms = terms })
 		w.commit(r, shard.Entry{})
 	}
 	s := r.Summary()
@@ -112,8 +113,8 @@ func TestAResponseIsLeftOverOnlyInItsOwnProduct(t *testing.T) {
 func TestAHomeKeepsItsShareIfAnEarlierWideningAllowsIt(t *testing.T) {
 	for widened, serves := range map[unit.UTC]bool{1000: false, 2000: true} {
 		w := newWorld(t, 1, selling(contract.NordicFFR), 10)
-		w.reorder(w.regions[0], func(o *shard.Assignment) {
-			o.Widening = shard.Widening{Signed: "latest", Issued: 3000, Enough: 2000, Needed: true, Sustain: 15 * time.Minute}
+		w.reorder(w.regions[0], func(o *directive.Assignment) {
+			o.Widening = directive.Widening{Signed: "latest", Issued: 3000, Enough: 2000, Needed: true, Sustain: 15 * time.Minute}
 		})
 		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000, OwnRelease: true, Telemetry: checkin.Telemetry{Given: true, Widened: widened}})
 		if a.Plan.Curve.Watts > 0 != serves || a.Plan.Sustain == 30*time.Second != serves || a.Widening != "latest" {

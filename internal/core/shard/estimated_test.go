@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/availability"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -19,12 +21,12 @@ func TestDisowningAHomeThatMovedBeforeTheUpgradeIsSaidToBeEstimated(t *testing.T
 			r.ForgetDepartures()
 		}
 		estimated := func() bool {
-			floors := r.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}})
-			return shard.SumFloors(shard.Query{From: floors[0].From, To: floors[0].From}, nil, floors)[0].Estimated
+			floors := r.Availability(availability.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}})
+			return availability.SumFloors(availability.Query{From: floors[0].From, To: floors[0].From}, nil, floors)[0].Estimated
 		}
 		w.run(10 * time.Minute)
 		before := estimated()
-		w.commit(r, shard.Entry{Order: &shard.Order{Former: []checkin.DeviceID{mover.ID}}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Former: []checkin.DeviceID{mover.ID}}})
 		if before || estimated() != old {
 			t.Errorf("with its departure forgotten (%v), the half hour is estimated before the disowning (%v), and after it (%v)", old, before, estimated())
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/deposit"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -66,7 +67,7 @@ func TestNoRequestSpoilsASnapshotOrADeposit(t *testing.T) {
 		q := extremeRequest(dice, number+1)
 		verdict, _, out := w.ask(q)
 		_, unrestored := shard.Restore(w.regions[0].Snapshot())
-		unread := shard.ReadDeposit(out.Saved.Data, func(checkin.DeviceID, *checkin.Report) { deposits++ })
+		unread := deposit.Read(out.Saved.Data, func(checkin.DeviceID, *checkin.Report) { deposits++ })
 		if verdict != shard.Accepted || unrestored != nil || unread != nil {
 			t.Fatalf("after %+v, the verdict is %v, the snapshot %v, and the deposit %v", q, verdict, unrestored, unread)
 		}

@@ -3,8 +3,8 @@ package shard
 import (
 	"math"
 
+	"prearm/internal/core/moves"
 	"prearm/protocol/checkin"
-	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
@@ -48,8 +48,8 @@ type pooled struct {
 // countPooled adds a member to that sum, or with a sign of -1 takes it away.
 func (s *Shard) countPooled(position, sign int) {
 	if c := &s.contacts[position]; c.rating != 0 && s.ledger.Account(position).Switched {
-		s.roster.pooled.loads += sign
-		s.roster.pooled.sent += unit.Watts(sign) * unit.Watts(c.fallbacks.sent)
+		s.pooled.loads += sign
+		s.pooled.sent += unit.Watts(sign) * unit.Watts(c.fallbacks.sent)
 	}
 }
 
@@ -59,11 +59,6 @@ func fallbackCurve(id checkin.DeviceID, switched bool, watts unit.Watts) plan.Cu
 		return plan.Curve{Level: 1 + plan.Level(uint64(id)%uint64(plan.Deepest))}.WithWatts(watts)
 	}
 	return plan.Curve{Shape: plan.Line}.WithWatts(watts)
-}
-
-// FallbackBudget returns what the shard's fallbacks should add up to.
-func (a *Assignment) FallbackBudget() unit.Watts {
-	return min(a.Share.Percent(a.Terms.Fallback), max(a.Share-a.Falling, 0).Percent(contract.FallbackPercent))
 }
 
 // hearFallback notes which fallback a request acknowledges. It comes before the ledger hears the request.
@@ -93,7 +88,7 @@ func (s *Shard) grantFallback(position int) {
 	s.countPooled(position, -1)
 	if f.sent = f.held; a.Sent.Version != a.Held.Version {
 		room := max(unit.Watts(f.held), s.assignment.FallbackBudget()-s.ledger.Fallbacks+a.Fallback)
-		if (c.travel.presence == Leaving || c.about.removed) && a.Sent.Curve.Watts == 0 {
+		if (c.travel.Presence() == moves.Leaving || c.about.removed) && a.Sent.Curve.Watts == 0 {
 			room = 0 // if it is moving, its new shard gives it what there is room for
 		}
 		f.sent = int32(s.nextFallback(c, a.Switched, room))
@@ -104,13 +99,13 @@ func (s *Shard) grantFallback(position int) {
 
 // nextFallback returns the watts that bring a device's fallback into line with the fleet as it is, within the given room.
 func (s *Shard) nextFallback(c *contact, switched bool, room unit.Watts) unit.Watts {
-	f, allowance := &c.fallbacks, s.assignment.FallbackBudget()/unit.Watts(s.enrolled())
+	f, allowance := &c.fallbacks, s.assignment.FallbackBudget()/unit.Watts(s.roster.Served())
 	if f.limit == 0 {
 		return unit.Watts(f.enrolled)
 	}
 	limit := c.rated(switched).of(unit.Watts(f.limit))
 	if switched {
-		if limit > min(room, allowance*unit.Watts(s.roster.pooled.loads+1)-s.roster.pooled.sent) {
+		if limit > min(room, allowance*unit.Watts(s.pooled.loads+1)-s.pooled.sent) {
 			return 0
 		}
 		return limit
@@ -143,7 +138,7 @@ func (s *Shard) doubtFallback(position int) {
 
 // largestFallback returns the largest that a member may hold.
 func (s *Shard) largestFallback(position int) plan.Curve {
-	m, f := &s.roster.members[position], s.contacts[position].fallbacks
+	m, f := s.roster.Member(position), s.contacts[position].fallbacks
 	if most := max(f.held, f.sent); most != f.enrolled {
 		return fallbackCurve(m.ID, m.Kind.Switched(), unit.Watts(most))
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -19,7 +19,7 @@ func TestASmallRegionKeepsWhatItMaySellWithinTheTolerance(t *testing.T) {
 				w := newWorld(t, uint64(share), static, homes)
 				r := w.regions[0]
 				offering(r, battery, 100)
-				w.reorder(r, func(o *shard.Assignment) { o.Share = share })
+				w.reorder(r, func(o *directive.Assignment) { o.Share = share })
 				w.run(time.Minute)
 				if r.Summary().Pool.Fit(contract.Static, share) < share {
 					continue

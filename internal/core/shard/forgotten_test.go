@@ -6,6 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -76,7 +81,7 @@ func TestOnlyACopyOrACheckpointRepeatsAReport(t *testing.T) {
 	} {
 		r := saved
 		c.edit(&r)
-		if got := shard.Repeats(&r, &saved); got != c.repeats {
+		if got := filing.Repeats(&r, &saved); got != c.repeats {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -88,12 +93,12 @@ func TestARestoreAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *testing.T)
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	backup := r.Snapshot()
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(time.Minute)
 	for _, h := range r.homes[:30] {
 		h.dark = true
 	}
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = static.Lease })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = static.Lease })
 	w.run(time.Minute)
 	w.restore(r, backup)
 	w.run(5*time.Minute, w.every(time.Second, func() {
@@ -125,7 +130,7 @@ func TestARestoreAllowsForALongerLeaseWhicheverHomesHeardOfIt(t *testing.T) {
 		r := w.regions[0]
 		backup := r.Snapshot()
 		darken(r.homes[there:], true)
-		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease, o.Terms.CheckIn = 20*time.Minute, 200*time.Second })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease, o.Terms.CheckIn = 20*time.Minute, 200*time.Second })
 		w.run(5 * time.Minute)
 		for _, h := range r.homes[:there] {
 			if h.plan.Lease <= static.Lease || h.left(w.now) == 0 {
@@ -157,7 +162,7 @@ func TestALongerLeaseComesIntoForceWhileHalfOfTheHomesAreAway(t *testing.T) {
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	darken(r.homes[50:], true)
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(5 * time.Minute)
 	if r.homes[0].plan.Lease <= static.Lease {
 		t.Error("a home that is heard still has the old lease")
@@ -171,11 +176,11 @@ func restoreWithoutNewcomers(t *testing.T, homes int) {
 	darken(r.homes, true)
 	for i := range 200 {
 		name := fmt.Sprint("late-", i)
-		late := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: 5000}
-		member := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}}).Enrolled[0]
+		late := roster.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: 5000}
+		member := w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{late}}}).Enrolled[0]
 		r.homes = append(r.homes, &home{Member: member, offer: 2000})
 	}
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(5 * time.Minute)
 	darken(r.homes[:homes], false)
 	darken(r.homes[homes:], true)
@@ -215,7 +220,7 @@ func TestAThiefUsesUpNoHomesAllowanceBeyondTheTheft(t *testing.T) {
 			}
 			for saved() {
 			}
-			w.reorder(w.regions[0], func(o *shard.Assignment) { o.LastTheft++ })
+			w.reorder(w.regions[0], func(o *directive.Assignment) { o.LastTheft++ })
 			for range 10 {
 				if !saved() {
 					t.Fatal("after the theft a report is not saved")
@@ -274,7 +279,7 @@ func TestAHomeThatIsEnrolledAgainAfterARestoreHasItsReceiptsSaved(t *testing.T) 
 	w.run(time.Second)
 	late := *l.home
 	late.ID, late.Name = l.ID+1<<40, "late"
-	w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late.Applicant}}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{late.Applicant}}})
 	l = &liar{w: w, home: &late}
 	for number, duration := range []time.Duration{15 * time.Minute, time.Hour} {
 		report := checkin.Report{Nonce: 1, Number: checkin.ReportNumber(number + 1), Crossing: 1, Duration: duration}
@@ -293,11 +298,11 @@ func TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes(t *testing.T) {
 		}
 		return power
 	}
-	var x shard.Extract
+	var x extract.Extract
 	var index uint64
-	file := func(into *[]shard.Filed, from, to int, watts unit.Watts) {
+	file := func(into *[]filing.Filed, from, to int, watts unit.Watts) {
 		index++
-		*into = append(*into, shard.Filed{Index: index, Device: 1, Report: checkin.Report{Nonce: 1, Number: 1, Skipped: from, Power: points(from, to, watts)}})
+		*into = append(*into, filing.Filed{Index: index, Device: 1, Report: checkin.Report{Nonce: 1, Number: 1, Skipped: from, Power: points(from, to, watts)}})
 	}
 	file(&x.Parts, 0, 9, 0)
 	file(&x.Parts, 0, 3, 500)
@@ -312,7 +317,7 @@ func TestAReportIsJoinedToItsOwnPartsAndNoForgedOnes(t *testing.T) {
 }
 
 // enrolledAfterAGap enrols a device after a gap of two hours. It returns the device's extract, and the middle of the gap.
-func enrolledAfterAGap(t *testing.T, forget func(*world, *region), holds *plan.Curve) (shard.Extract, unit.UTC) {
+func enrolledAfterAGap(t *testing.T, forget func(*world, *region), holds *plan.Curve) (extract.Extract, unit.UTC) {
 	w := armed(t, 1, static, 10)
 	r := w.regions[0]
 	dip := r.Summary().Time.Add(time.Hour)
@@ -321,14 +326,14 @@ func enrolledAfterAGap(t *testing.T, forget func(*world, *region), holds *plan.C
 	w.run(time.Second)
 	late := r.homes[0].Applicant
 	late.ID, late.Name, late.Holds = late.ID+1<<40, "late", holds
-	if out := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}}); out.Err != nil {
+	if out := w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{late}}}); out.Err != nil {
 		t.Fatal(out.Err)
 	}
 	s, err := shard.Restore(r.Snapshot())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s.BeginExtract(shard.Query{Through: 1 << 60, Device: late.ID}), dip
+	return s.BeginExtract(extract.Query{Through: 1 << 60, Device: late.ID}), dip
 }
 
 // memberAnHourAfterTheBackup reports whether such a device's reports may be placed in the middle of the gap.
@@ -344,7 +349,7 @@ func memberAnHourAfterTheBackup(t *testing.T, forget func(*world, *region), hold
 // settledAround settles an event that comes so long after the middle of a restore's gap, for a device that is enrolled after the gap.
 func settledAround(t *testing.T, holds *plan.Curve, after time.Duration) (totals settlement.Totals) {
 	x, dip := enrolledAfterAGap(t, restoreNow, holds)
-	x, err := shard.DecodeExtract(shard.NewExtractWriter(shard.Query{Through: x.Through}, x).Bytes())
+	x, err := extract.DecodeExtract(extract.NewWriter(extract.Query{Through: x.Through}, x).Bytes())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -363,7 +368,7 @@ func restoreNow(w *world, r *region) { w.restore(r, r.Snapshot()) }
 func TestAHomeThatIsEnrolledAgainIsAMemberSinceTheBackup(t *testing.T) {
 	calledBack := func(w *world, r *region) { // B1150
 		since := r.Summary().Time
-		w.commit(r, shard.Entry{Order: &shard.Order{Past: shard.Past{{From: since, To: since.Add(2 * time.Hour)}}}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Past: logbook.Past{{From: since, To: since.Add(2 * time.Hour)}}}})
 	}
 	for name, forget := range map[string]func(*world, *region){"a restore": restoreNow, "a loss": func(_ *world, r *region) { r.NoteLoss(1) }, "a call": calledBack} {
 		if !memberAnHourAfterTheBackup(t, forget, &plan.Curve{}) {
@@ -395,7 +400,7 @@ func TestLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
 		w := armed(t, 1, static, 100)
 		r := w.regions[0]
 		backup := r.Snapshot()
-		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 2 * static.Lease })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 2 * static.Lease })
 		w.run(2 * static.Lease)
 		for _, h := range r.homes[:liars] {
 			h.horizon = checkin.MaxHorizon
@@ -416,7 +421,7 @@ func TestLiarsDoNotProlongARestoreThatWaitsForALongerLease(t *testing.T) {
 func TestARestoreOfABackupFromJustAfterALossWaitsOutTheLongestLease(t *testing.T) {
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
-	hold := func(on bool) { w.reorder(r, func(o *shard.Assignment) { o.Hold = on }) }
+	hold := func(on bool) { w.reorder(r, func(o *directive.Assignment) { o.Hold = on }) }
 	r.assignment.Epoch++
 	hold(true)
 	w.run(time.Second)
@@ -424,7 +429,7 @@ func TestARestoreOfABackupFromJustAfterALossWaitsOutTheLongestLease(t *testing.T
 	hold(false)
 	w.until("learning", 2*static.Lease, r.relearnt)
 	darken(r.homes[70:], true)
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(time.Minute)
 	darken(r.homes[:70], true)
 	darken(r.homes[70:], false)
@@ -465,8 +470,8 @@ func TestAHomeThatComesBackWithAPlanHasARecordSinceTheRestore(t *testing.T) {
 		w.run(time.Minute)
 		dip := r.Summary().Time
 		w.run(time.Minute)
-		late := shard.Applicant{ID: checkin.Place("late", []shard.ID{r.Summary().Shard}), Name: "late", Rating: 3000}
-		w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{late}}})
+		late := roster.Applicant{ID: checkin.Place("late", []shard.ID{r.Summary().Shard}), Name: "late", Rating: 3000}
+		w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{late}}})
 		before := r.Summary().Index
 		first := checkin.Request{Number: checkin.NewNumber(1, 1), Nonce: 1, Version: version}
 		w.commit(r, shard.Entry{CheckIns: shard.Batch{}.Append(late.ID, first.Append(nil))})
@@ -477,8 +482,8 @@ func TestAHomeThatComesBackWithAPlanHasARecordSinceTheRestore(t *testing.T) {
 		records := func(through uint64) int {
 			revision := &settlement.Revision{Event: settlement.Event{ID: 1, Start: dip, End: dip + 5000}}
 			revision.Around.Clocks.TrustWall = true
-			q := shard.Query{Through: through, Device: late.ID, Clocks: revision.Around.Clocks}
-			x, _ := shard.DecodeExtract(shard.NewExtractWriter(q, s.BeginExtract(q)).Bytes())
+			q := extract.Query{Through: through, Device: late.ID, Clocks: revision.Around.Clocks}
+			x, _ := extract.DecodeExtract(extract.NewWriter(q, s.BeginExtract(q)).Bytes())
 			tally, folded := revision.NewTally(), revision.Fold(&x)
 			tally.Add(folded)
 			tally.Apply(folded)

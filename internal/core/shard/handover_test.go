@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -292,7 +294,7 @@ func TestAStuckSensorThatFallsSilentStaysInTheCeiling(t *testing.T) {
 func TestAStaggeredRegionsLeasesEndAtHalfThePace(t *testing.T) {
 	w := newWorld(t, 1, static, 4000)
 	r := w.regions[0]
-	w.reorder(r, func(a *shard.Assignment) { a.Staggered = true })
+	w.reorder(r, func(a *directive.Assignment) { a.Staggered = true })
 	w.run(time.Minute)
 	// An even spread over two check-in periods would end 500 in each window.
 	const window, most = 5 * time.Second, 600
@@ -342,7 +344,7 @@ func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
 	terms.Lease, terms.CheckIn, terms.Sustain = 30*time.Second, 5*time.Second, 2*time.Minute
 	w := newWorld(t, 1, terms, 2000, 4000)
 	north, south := w.regions[0], w.regions[1]
-	w.reorder(south, func(a *shard.Assignment) { a.Cover = 100 })
+	w.reorder(south, func(a *directive.Assignment) { a.Cover = 100 })
 	w.run(30 * time.Second)
 	north.cut = true
 
@@ -471,7 +473,7 @@ func TestSilentResponsesEndBeforeTheLeasesOfTheirSmallerPlans(t *testing.T) {
 		for _, h := range r.homes {
 			h.stuck = h.plan.Curve
 		}
-		w.reorder(r, func(a *shard.Assignment) { a.Share /= 2 })
+		w.reorder(r, func(a *directive.Assignment) { a.Share /= 2 })
 		w.run(3 * terms.CheckIn)
 		r.cut = true
 		for calm := time.Duration(0); calm <= plan.QuietAfter; calm += time.Second {
@@ -499,7 +501,7 @@ func TestARevokedDevicesRatingHoldsBackNoLoan(t *testing.T) {
 		north := w.regions[0]
 		huge := north.homes[0].Applicant
 		huge.ID, huge.Name, huge.Rating = huge.ID+1<<40, "huge", checkin.MaxWatts
-		for _, e := range []shard.Entry{{Order: &shard.Order{Enroll: []shard.Applicant{huge}}}, {Order: &shard.Order{Revoke: []shard.Revoked{{Device: huge.ID}}}}} {
+		for _, e := range []shard.Entry{{Order: &directive.Order{Enroll: []roster.Applicant{huge}}}, {Order: &directive.Order{Revoke: []roster.Revoked{{Device: huge.ID}}}}} {
 			if out := w.commit(north, e); out.Err != nil {
 				t.Fatal(out.Err)
 			}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/metering"
+	"prearm/internal/core/roster"
 )
 
 func TestTheCollectorNeedNotReadADevicesState(t *testing.T) {
@@ -21,7 +23,15 @@ func TestTheCollectorNeedNotReadADevicesState(t *testing.T) {
 			t.Errorf("%s has a pointer, and belongs in the label", path)
 		}
 	}
-	for _, part := range []any{contact{}, membership{}, reading{}, slot{}, ledger.Account{}} {
-		check(reflect.TypeOf(part).Name(), reflect.TypeOf(part))
+	for _, part := range []reflect.Type{
+		reflect.TypeFor[contact](), elementOf[roster.Roster]("members"), elementOf[metering.Readings]("each"), elementOf[roster.Positions]("slots"), reflect.TypeFor[ledger.Account](),
+	} {
+		check(part.Name(), part)
 	}
+}
+
+// elementOf returns what one of a struct's slices holds.
+func elementOf[T any](slice string) reflect.Type {
+	field, _ := reflect.TypeFor[T]().FieldByName(slice)
+	return field.Type.Elem()
 }

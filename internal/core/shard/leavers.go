@@ -16,18 +16,18 @@ func (s *Shard) leaversOffer(a *ledger.Account, offer, target unit.Watts) unit.W
 	l, counted := &s.ledger, a.Floor().Watts
 	switch {
 	case s.learning() && l.Floor.Total-counted < target: // nobody can be given its share yet, and its own floor may be forgotten
-		s.roster.leaversWaitUntil = 0
+		s.leaversWaitUntil = 0
 		return offer
 	case l.Floor.Total >= target:
-		s.roster.leaversWaitUntil = 0
+		s.leaversWaitUntil = 0
 		return 0
 	case counted == 0, l.Fillable <= l.Planned.Total:
 		return 0
-	case s.roster.leaversWaitUntil == 0:
-		s.roster.leaversWaitUntil = l.Now.Slow.Add(s.assignment.Terms.Lease + plan.ReturnWindow)
-	case l.Now.Slow > s.roster.leaversWaitUntil:
+	case s.leaversWaitUntil == 0:
+		s.leaversWaitUntil = l.Now.Slow.Add(s.assignment.Terms.Lease + plan.ReturnWindow)
+	case l.Now.Slow > s.leaversWaitUntil:
 		return 0
-	case l.Now.Slow.Add(plan.ReturnWindow) > s.roster.leaversWaitUntil && s.plansAtRest():
+	case l.Now.Slow.Add(plan.ReturnWindow) > s.leaversWaitUntil && s.plansAtRest():
 		return 0
 	}
 	if a.Switched {

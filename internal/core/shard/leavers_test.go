@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -17,10 +20,10 @@ func (w *world) leave(r *region, n int) (ready func() bool) {
 	for _, h := range r.homes[:n] {
 		ids = append(ids, h.ID)
 	}
-	w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Leave: ids}}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Transfer: &moves.Transfer{Leave: ids}}})
 	return func() bool {
 		all, _ := r.Whereabouts(ids)
-		return !slices.ContainsFunc(all, func(d shard.Whereabouts) bool { return d.Presence != shard.Ready })
+		return !slices.ContainsFunc(all, func(d moves.Whereabouts) bool { return d.Presence != moves.Ready })
 	}
 }
 
@@ -97,7 +100,7 @@ func (w *world) release(r *region, n int) (parcels [][]byte) {
 	darken(r.homes[:n], true)
 	for _, h := range r.homes[:n] {
 		id := []checkin.DeviceID{h.ID}
-		w.commit(r, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Release: id}}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Transfer: &moves.Transfer{Release: id}}})
 		where, _ := r.Whereabouts(id)
 		parcels = append(parcels, where[0].Parcel)
 	}
@@ -116,7 +119,7 @@ func TestMoversKeepASmallerRegionsFallbacksWithinTheirLimit(t *testing.T) {
 		}
 	}
 	w.run(30 * time.Second)
-	w.commit(small, shard.Entry{Order: &shard.Order{Transfer: &shard.Transfer{Adopt: w.release(large, 200)}}})
+	w.commit(small, shard.Entry{Order: &directive.Order{Transfer: &moves.Transfer{Adopt: w.release(large, 200)}}})
 	if got, share := small.Summary().Fallbacks, small.assignment.Share; got > share.Percent(contract.FallbackPercent) {
 		t.Errorf("a share of %d W has %d W of fallbacks", share, got)
 	}
@@ -167,11 +170,11 @@ func TestAShardIsNotSilentWhenMostOfItsHomesHaveGone(t *testing.T) {
 	w := newWorld(t, 1, static, 400)
 	r := w.regions[0]
 	w.run(time.Minute)
-	var gone []shard.Revoked
+	var gone []roster.Revoked
 	for _, h := range r.homes[20:] {
-		gone, h.dark = append(gone, shard.Revoked{Device: h.ID}), true
+		gone, h.dark = append(gone, roster.Revoked{Device: h.ID}), true
 	}
-	w.commit(r, shard.Entry{Order: &shard.Order{Revoke: gone}})
+	w.commit(r, shard.Entry{Order: &directive.Order{Revoke: gone}})
 	w.run(static.Lease, func() {
 		if r.Summary().Silent {
 			t.Fatal("it is silent, though every home that it has left checks in")

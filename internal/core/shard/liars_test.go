@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
@@ -138,7 +141,7 @@ func TestNoHomeHoldsUpAChangeOfContract(t *testing.T) {
 			t.Parallel()
 			w, l := armedLiar(t, static, 0)
 			r, first := w.regions[0], l.held
-			w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
+			w.reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 			w.run(2*static.Lease, w.every(time.Second, func() { behave(l, first) }))
 			if r.shrinking || r.floor() < 97 {
 				t.Errorf("two leases later the ceiling is %v, and %.1f%% is armed", r.Summary().Ceiling, r.floor())
@@ -302,7 +305,7 @@ func TestARestoreDoesNotWaitOutALeaseOfLongAgo(t *testing.T) {
 	w := armed(t, 7, static, 300)
 	r := w.regions[0]
 	for _, lease := range []time.Duration{20 * time.Minute, static.Lease} {
-		w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = lease })
+		w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = lease })
 		w.run(time.Second)
 	}
 	backup := r.Snapshot()
@@ -334,7 +337,7 @@ func TestALieToldAfterARestoreEndsWithTheLearning(t *testing.T) {
 }
 
 func storedIn(t *testing.T, out shard.Outcome) (reports []checkin.Report) {
-	err := shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
+	err := deposit.Read(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) {
 		reports = append(reports, *r)
 		r.Power = nil // so that it is not reused
 	})
@@ -451,7 +454,7 @@ func TestLiesDoNotPartTheReplicas(t *testing.T) {
 }
 
 // babble draws a request from what a device was granted, and from the edges of each field.
-func (w *world) babble(d shard.Device) checkin.Request {
+func (w *world) babble(d roster.Device) checkin.Request {
 	oneIn := func(n int) bool { return w.dice.IntN(n) == 0 }
 	plans := []plan.Plan{d.Sent, d.Sent, d.Held, {Version: 1000, Curve: plan.Curve{Watts: 1}}, {Version: 1<<53 - 1, Curve: plan.Curve{Watts: checkin.MaxWatts, Level: 1}}}
 	q := claiming(plans[w.dice.IntN(len(plans))], unit.Watts(w.dice.IntN(8000)))
@@ -477,9 +480,9 @@ func (w *world) acceptLoss(r *region, earlier []byte) {
 		r.NoteLoss(1)
 		r.assignment.Loss = 1
 	}
-	w.reorder(r, func(o *shard.Assignment) { o.Hold = true })
+	w.reorder(r, func(o *directive.Assignment) { o.Hold = true })
 	w.run(time.Second)
-	w.reorder(r, func(o *shard.Assignment) { o.Hold = false }) // there is no other region to wait for
+	w.reorder(r, func(o *directive.Assignment) { o.Hold = false }) // there is no other region to wait for
 }
 
 func (r *region) relearnt() bool { return !r.Summary().Learning }
@@ -522,10 +525,10 @@ func TestAnAcceptedLossAllowsForALeaseThatWasLengthenedAndShortenedAgain(t *test
 	r := w.regions[0]
 	earlier := r.Snapshot()
 	darken(r.homes[70:], true)
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = 20 * time.Minute })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = 20 * time.Minute })
 	w.run(time.Minute)
 	darken(r.homes, true)
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Lease = static.Lease })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Lease = static.Lease })
 	w.run(time.Minute)
 	w.acceptLoss(r, earlier)
 	darken(r.homes[70:], false)

@@ -2,27 +2,25 @@ package shard
 
 import (
 	"fmt"
-	"slices"
-	"sort"
 
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
-	"prearm/protocol/wire"
 )
 
 // This file answers questions about the roster, and changes nothing.
 
 // Device returns what is known of one member.
-func (s *Shard) Device(id checkin.DeviceID) (Device, error) {
-	i, ok := s.roster.positions.Find(id)
+func (s *Shard) Device(id checkin.DeviceID) (roster.Device, error) {
+	i, ok := s.roster.Find(id)
 	if !ok {
-		return Device{}, ErrNotEnrolled
+		return roster.Device{}, roster.ErrNotEnrolled
 	}
 	return s.device(i), nil
 }
 
 // Lookup is [Shard.Device] for several members.
-func (s *Shard) Lookup(ids []checkin.DeviceID) (devices []Device, err error) {
-	devices = make([]Device, len(ids))
+func (s *Shard) Lookup(ids []checkin.DeviceID) (devices []roster.Device, err error) {
+	devices = make([]roster.Device, len(ids))
 	for i := 0; i < len(ids) && err == nil; i++ {
 		devices[i], err = s.Device(ids[i])
 	}
@@ -31,84 +29,48 @@ func (s *Shard) Lookup(ids []checkin.DeviceID) (devices []Device, err error) {
 
 // Named returns the id of the member that each name was given to, or zero.
 func (s *Shard) Named(names []string) ([]checkin.DeviceID, error) {
-	ids := make([]checkin.DeviceID, len(names))
-	for n, name := range names {
-		if i, ok := s.roster.positions.Find(checkin.Place(name, []ID{s.id})); ok {
-			ids[n] = s.roster.members[i].ID
-		}
-	}
-	return ids, nil
+	return s.roster.Named(names, s.id), nil
 }
 
-// PublicKey returns the key that a device was enrolled with, or zero if it is
-// unknown or revoked.
-func (s *Shard) PublicKey(id checkin.DeviceID) checkin.PublicKey {
-	_, key := s.Claimant(id)
-	return key
-}
-
-// Members are sent by the thousand, so they are encoded as a snapshot has them.
-type Members []Member
-
-// MarshalBinary writes them compactly.
-func (m Members) MarshalBinary() ([]byte, error) { return wire.List(nil, m, appendMember), nil }
-
-// UnmarshalBinary reads what MarshalBinary wrote.
-func (m *Members) UnmarshalBinary(b []byte) error {
-	r := wire.NewReader(b)
-	*m = wire.ReadList(&r, readMember)
-	return r.End()
-}
-
-// Enrolments returns some devices as they were enrolled, or [ErrNotEnrolled].
-func (s *Shard) Enrolments(devices []checkin.DeviceID) (Members, error) {
-	members := make(Members, len(devices))
+// Enrolments returns some devices as they were enrolled, or [roster.ErrNotEnrolled].
+func (s *Shard) Enrolments(devices []checkin.DeviceID) (roster.Members, error) {
+	members := make(roster.Members, len(devices))
 	for i, id := range devices {
-		position, ok := s.roster.positions.Find(id)
+		position, ok := s.roster.Find(id)
 		if !ok {
-			return nil, fmt.Errorf("%v: %w", id, ErrNotEnrolled)
+			return nil, fmt.Errorf("%v: %w", id, roster.ErrNotEnrolled)
 		}
 		members[i] = s.rated(position)
 	}
 	return members, nil
 }
 
-// Roster returns up to limit members, in order of enrolment, from a position.
-func (s *Shard) Roster(from uint64, limit int) (members Members) {
-	for i := from; i < uint64(len(s.roster.members)) && len(members) < limit; i++ {
+// Page returns up to limit members, in order of enrolment, from a position.
+func (s *Shard) Page(from uint64, limit int) (members roster.Members) {
+	for i := from; i < uint64(s.roster.Len()) && len(members) < limit; i++ {
 		members = append(members, s.rated(int(i)))
 	}
 	return members
 }
 
-func (s *Shard) device(i int) Device {
-	c, a, l := &s.contacts[i], s.ledger.Account(i), &s.roster.labels[i]
+func (s *Shard) device(i int) roster.Device {
+	c, a, l := &s.contacts[i], s.ledger.Account(i), s.roster.Label(i)
 	state, cause := s.standing(i)
-	return Device{
-		State: state, Cause: cause, HighestRating: s.roster.members[i].Rating, Program: l.program, Tags: l.tags,
+	return roster.Device{
+		State: state, Cause: cause, HighestRating: s.roster.Rating(i), Program: l.Program, Tags: l.Tags,
 		FullWithin: s.contacts[i].about.fullWithin(), SensorLag: s.contacts[i].about.sensorLag(),
-		Member: s.rated(i), Heard: c.heard, Offer: a.Offer, Revocation: s.roster.revocations[c.id],
+		Member: s.rated(i), Heard: c.heard, Offer: a.Offer, Revocation: s.roster.Revocation(c.id),
 		LargestFallback: s.largestFallback(i), Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
-		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.count,
-		MovedAfter: c.travel.after, Breaches: c.breaches, Suspended: c.suspended, Unproved: c.about.unproved,
+		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.Count(),
+		MovedAfter: c.travel.After(), Breaches: c.breaches, Suspended: c.suspended, Unproved: c.about.unproved,
 	}
 }
 
-// members returns copies of the members that a query asks for. Its Through must be set.
-func (s *Shard) members(q Query) (members []Member) {
-	all := s.roster.members
-	all = all[:sort.Search(len(all), func(i int) bool { return all[i].Index > q.Through })]
-	switch i, ok := s.roster.positions.Find(q.Device); {
-	case q.NoMembers:
-	case q.Device == 0:
-		members = slices.Grow(members, len(all))
-		for position := range all {
-			members = append(members, s.roster.member(position))
-		}
-		s.undoChanges(members, 0, &q)
-	case ok && i < len(all):
-		members = []Member{s.roster.member(i)}
-		s.undoChanges(members, i, &q)
-	}
-	return members
-}
+// Roster returns the shard's roster. Only the shard may change it.
+func (s *Shard) Roster() *roster.Roster { return &s.roster }
+
+// Deserted reports whether no member can hold a valid plan.
+func (s *Shard) Deserted() bool { return s.ledger.Present == 0 }
+
+// HasCheckedIn reports whether the member at a position has ever been heard.
+func (s *Shard) HasCheckedIn(position int) bool { return s.contacts[position].heard != 0 }

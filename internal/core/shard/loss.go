@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"prearm/internal/core/logbook"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -16,7 +18,7 @@ import (
 func (s *Shard) NoteLoss(number uint64) {
 	if number > s.loss {
 		s.loss = number
-		s.beginGap(s.gapFromNow())
+		s.log.BeginLostTime(s.log.LostFromNow())
 		s.forget(s.assignment.Terms.Lease)
 	}
 }
@@ -24,9 +26,9 @@ func (s *Shard) NoteLoss(number uint64) {
 // RevokeAgain repeats, in a shard that is being restored, a revocation from after its backup. It counts as the
 // next entry's, so no statement of the backup's changes.
 func (s *Shard) RevokeAgain(id checkin.DeviceID, disown bool) {
-	s.index++
-	_ = s.revoke(id, disown, s.timeline.Now) // the device may be another shard's, or newer than the backup
-	s.index--
+	s.log.Index++
+	_ = s.revoke(id, disown, s.log.Now) // the device may be another shard's, or newer than the backup
+	s.log.Index--
 }
 
 // awaitsEpoch reports whether there has been a loss for which no epoch has begun.
@@ -44,13 +46,13 @@ func (s *Shard) forget(lease time.Duration) {
 	s.ledger.Forget(lease)
 	s.holder.Skip(s.ledger.Now.Fast.Sub(before))
 	s.loans = loans{self: s.id}
-	s.pardon(NeverGranted) // the plans that they named may be among the forgotten ones
+	s.pardon(roster.NeverGranted) // the plans that they named may be among the forgotten ones
 }
 
 // markEpoch has every device send its receipts again, since the shard may have lost reports that it
 // called saved (promise 4). The epoch's number would not do: two restores of one backup have the same.
 func (s *Shard) markEpoch() {
-	random := rand.NewPCG(uint64(s.timeline.Era()), uint64(s.timeline.Now)+s.index)
+	random := rand.NewPCG(uint64(s.log.Era()), uint64(s.log.Now)+s.log.Index)
 	s.epochMark = uint32(1 + random.Uint64()%math.MaxUint32)
 }
 
@@ -65,15 +67,30 @@ const (
 // by the time since the shard began, so it also clears the grants of an earlier restore of the same backup.
 func (s *Shard) raiseVersionFloor() {
 	lifetime := time.Duration(s.ledger.Now.Slow) // all that is left to go by, if the wall clocks are behind
-	if len(s.roster.members) > 0 {
-		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[0].Enrolled))
+	if s.roster.Len() > 0 {
+		lifetime = max(lifetime, s.log.Now.Sub(s.roster.Member(0).Enrolled))
 	}
-	if since := s.forgottenSince().Time; since != 0 { // a forgotten shard with its number may have begun then
-		lifetime = max(lifetime, s.timeline.Now.Sub(since))
+	if since := s.log.ForgottenSince().Time; since != 0 { // a forgotten shard with its number may have begun then
+		lifetime = max(lifetime, s.log.Now.Sub(since))
 	}
-	for _, stay := range s.roster.stays { // a device that has come from an older shard has been granted plans for longer
-		i, _ := s.roster.positions.Find(stay.Device)
-		lifetime = max(lifetime, s.timeline.Now.Sub(s.roster.members[i].Enrolled))
+	for stay := range s.stays.All() { // a device that has come from an older shard has been granted plans for longer
+		i, _ := s.roster.Find(stay.Device)
+		lifetime = max(lifetime, s.log.Now.Sub(s.roster.Member(i).Enrolled))
 	}
 	s.versionFloor = max(s.versionFloor, min(plan.Version(lifetime/versionInterval), maxVersionFloor))
+}
+
+// takePast gives a new shard the lost times that an older one has. It may take the place of a shard that was made in one
+// of them, whose homes come back with their plans and reports (promises 3, 4 and 5).
+func (s *Shard) takePast(past logbook.Past) {
+	if s.roster.Len() > 0 || s.log.ForgottenSince().Time == past[0].From {
+		s.log.NoteMissed(past[len(past)-1])
+		return
+	}
+	s.log.Inherit(past)
+	s.raiseVersionFloor()
+	// A wrong wall clock can shorten this, but the older shards hold every share down by their own clocks.
+	if left := s.assignment.LongestLease - max(s.log.Now.Sub(past[len(past)-1].To), 0); s.assignment.Hold && left > 0 {
+		s.forget(left)
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
@@ -43,7 +43,7 @@ func TestARelearningShardRenewsNoMoreThanItsCeiling(t *testing.T) {
 		w := newWorld(t, 1, terms, 400).drain().steady()
 		r := w.regions[0]
 		earlier, share := r.Snapshot(), r.assignment.Share
-		w.reorder(r, func(o *shard.Assignment) { o.Share = share.Percent(130) })
+		w.reorder(r, func(o *directive.Assignment) { o.Share = share.Percent(130) })
 		w.run(time.Minute)
 		w.drift, w.delay, w.loss, r.assignment.Share = 0, 0, 0, share
 		w.acceptLoss(r, earlier)
@@ -72,7 +72,7 @@ func TestARelearningShardFitsRespondersPlansToASmallerShare(t *testing.T) {
 			h.speaks = func(q *checkin.Request) { q.Frozen, q.Holding = seed%2 == 0, response }
 		}
 		w.run(10 * time.Second)
-		w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+		w.reorder(r, func(o *directive.Assignment) { o.Share /= 2 })
 		w.run(static.Lease)
 		if !r.Summary().Learning {
 			t.Fatal("the shard has relearnt its plans already")

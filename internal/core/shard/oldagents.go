@@ -11,23 +11,16 @@ import (
 
 // runsEarlierAgent reports whether a home runs that of 0.2.0, which plays no test either.
 func (s *Shard) runsEarlierAgent(position int) bool {
-	return admission.EarlierAgent(s.roster.labels[position].program)
+	return admission.EarlierAgent(s.roster.Label(position).Program)
 }
 
 // mostNamedAgents is how many of them a summary names.
 const mostNamedAgents = 5
 
-// ShutsOutOldAgents reports whether they get no share under the assignment.
-func (o *Assignment) ShutsOutOldAgents() bool {
-	return !admission.OldAgentServes(o.Terms.Product, o.Band)
-}
-
 // namedOldAgents returns the names of the first few that hold a plan.
 func (s *Shard) namedOldAgents() (names []string) {
-	for i, want := 0, min(s.readings.sum.OldAgents, mostNamedAgents); len(names) < want; i++ {
-		if s.readings.each[i].oldAgent {
-			names = append(names, s.roster.labels[i].name)
-		}
+	for _, position := range s.readings.OldAgents(mostNamedAgents) {
+		names = append(names, s.roster.Name(position))
 	}
 	return names
 }
@@ -35,11 +28,11 @@ func (s *Shard) namedOldAgents() (names []string) {
 // unknownAgents counts the devices that serve a line with the basic protocol, and name no program. The first release's
 // agent sends no more than that, and so may any sound firmware. It keeps a line's response through a rest.
 func (s *Shard) unknownAgents() (n int) {
-	if p := &s.assignment.Terms.Product; !p.Basic() || p.Shape != plan.Line || s.ledger.Sure <= s.readings.sum.Homes {
+	if p := &s.assignment.Terms.Product; !p.Basic() || p.Shape != plan.Line || s.ledger.Sure <= s.readings.Sum(s.ledger.Now.Slow).Homes {
 		return 0
 	}
-	for i := range s.roster.labels {
-		if s.roster.labels[i].program == "" && s.ledger.Account(i).Sure() && (i >= len(s.readings.each) || s.readings.each[i].at == 0) {
+	for i := range s.contacts {
+		if s.roster.Label(i).Program == "" && s.ledger.Account(i).Sure() && !s.readings.Has(i) {
 			n++
 		}
 	}

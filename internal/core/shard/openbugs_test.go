@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -18,11 +18,11 @@ func TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened(t *testing
 	const lease = 12 * time.Second
 	w := armed(t, 1, static, 200)
 	r := w.regions[0]
-	w.reorder(r, func(a *shard.Assignment) {
+	w.reorder(r, func(a *directive.Assignment) {
 		a.Terms.Lease, a.Terms.CheckIn, a.LongestLease = lease, lease/6, static.Lease
 	})
 	w.run(time.Second)
-	w.reorder(r, func(a *shard.Assignment) { a.Share /= 10 })
+	w.reorder(r, func(a *directive.Assignment) { a.Share /= 10 })
 	if w.run(lease); w.inForce(r, plan.Full) > r.assignment.Share.Percent(contract.CeilingPercent) {
 		t.Errorf("a lease later %d W are in force, on a share of %d W", w.inForce(r, plan.Full), r.assignment.Share)
 	}
@@ -52,7 +52,7 @@ func TestHomesAreReplacedTwoLeasesAfterARestore(t *testing.T) {
 	}
 	w := armed(t, 1, static, 200)
 	r := w.regions[0]
-	w.reorder(r, func(a *shard.Assignment) { a.LongestLease = time.Hour })
+	w.reorder(r, func(a *directive.Assignment) { a.LongestLease = time.Hour })
 	w.restore(r, r.Snapshot())
 	for _, h := range r.homes[:40] {
 		h.offer = 0

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/internal/sys/known"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -19,7 +19,7 @@ func TestAChangeOfProductAfterARestoreKeepsTheReserve(t *testing.T) {
 	w := armed(t, 1, static, 100)
 	r := w.regions[0]
 	w.restore(r, r.Snapshot())
-	w.reorder(r, func(o *shard.Assignment) { o.Terms.Product = contract.Droop })
+	w.reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 	if w.run(time.Minute); r.Summary().Planned < r.assignment.Share.Percent(97) {
 		t.Errorf("%d W are planned, of %d", r.Summary().Planned, r.assignment.Share)
 	}
@@ -35,7 +35,7 @@ func TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds(t *testing.T) {
 	w := armed(t, 1, terms, 200)
 	r := w.regions[0]
 	_, first, _ := w.ask(checkin.Request{Number: 1 << 40, Offer: 2000})
-	w.reorder(r, func(o *shard.Assignment) {
+	w.reorder(r, func(o *directive.Assignment) {
 		o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, first.Time
 	})
 	shortest := terms.Lease

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/plan"
 )
 
@@ -14,7 +14,7 @@ func TestTheAuthoritysWordShortensTheWaitForForgottenPlans(t *testing.T) {
 	r.assignment.LongestLease = time.Hour
 	w.acceptLoss(r, r.Snapshot())
 	w.run(time.Second)
-	w.reorder(r, func(o *shard.Assignment) { o.LongestLease = static.Lease })
+	w.reorder(r, func(o *directive.Assignment) { o.LongestLease = static.Lease })
 	if took := w.until("learning", 2*static.Lease, r.relearnt); took < static.Lease {
 		t.Errorf("it learnt for only %v", took)
 	}

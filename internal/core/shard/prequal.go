@@ -3,36 +3,24 @@ package shard
 import (
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
-	"prearm/protocol/warrant"
-	"prearm/protocol/wire"
 )
-
-// A Test is a prequalification test of a shard's homes. The zero Test is none.
-type Test struct {
-	// Signed is as the authority wrote it. Only the homes read it. It is empty if the test was stopped.
-	Signed     warrant.Signed
-	Start, End unit.UTC
-}
-
-// TestMargin is how long after a test's end its homes may be responding to the signal.
-const TestMargin = plan.QuietAfter + 10*time.Second
 
 // underTest reports whether the shard's homes may be reading another frequency than the grid's. Other
 // shards' evidence of calm then says nothing of them. It holds from the order on, since the test
 // may have taken the place of one that has only just ended.
 func (s *Shard) underTest() bool {
 	test := &s.assignment.Test
-	return test.Start != 0 && s.timeline.Now <= test.End.Add(TestMargin)
+	return test.Start != 0 && s.log.Now <= test.End.Add(directive.TestMargin)
 }
 
 // sharedCalm returns how much of a calm or a rest that a request states was also one for a silent home. That home may be playing
 // a test, even one that was stopped, and only a device that plays the same test reads what it does (promise 5).
 func (s *Shard) sharedCalm(q *checkin.Request, stated time.Duration) time.Duration {
-	const clockError = TestMargin - plan.QuietAfter
-	test, now, unheardUntil := &s.assignment.Test, s.timeline.Now, s.calm.earlierTestsEnd
+	const clockError = directive.TestMargin - plan.QuietAfter
+	test, now, unheardUntil := &s.assignment.Test, s.log.Now, s.calm.earlierTestsEnd
 	if q.Telemetry.Test != test.Start && now.Add(clockError) >= test.Start {
 		unheardUntil = max(unheardUntil, test.End)
 	}
@@ -50,15 +38,7 @@ func (s *Shard) tellOfTest(reply *checkin.Reply) {
 		return
 	}
 	reply.StopTest = held != 0
-	if s.timeline.Now < test.Start {
+	if s.log.Now < test.Start {
 		reply.Test = string(test.Signed)
 	}
-}
-
-func (t Test) append(b []byte) []byte {
-	return wire.Bytes(wire.Uint(wire.Uint(b, t.Start), t.End), t.Signed)
-}
-
-func readTest(r *wire.Reader) Test {
-	return Test{Start: unit.UTC(r.Uint()), End: unit.UTC(r.Uint()), Signed: warrant.Signed(r.Bytes())}
 }

@@ -9,40 +9,7 @@ import (
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
-	"prearm/protocol/warrant"
-	"prearm/protocol/wire"
 )
-
-// A Widening is the authority's latest widening of the homes' envelopes. The zero Widening is none.
-type Widening struct {
-	Signed warrant.Signed
-	Issued unit.UTC
-	// Needed says that a home which lacks it would refuse the assignment's terms.
-	Needed bool
-	// Enough, unless zero, is when an earlier widening was issued that allows them too.
-	Enough unit.UTC
-	// Sustain, unless zero, is the sustain time nearest to the terms' that a home with neither would take.
-	Sustain time.Duration
-}
-
-func (w Widening) append(b []byte) []byte {
-	if b = wire.Uint(b, w.Issued); w.Issued == 0 {
-		return b
-	}
-	return wire.Uint(wire.Millis(wire.Flags(wire.Bytes(b, w.Signed), w.Needed, false, true), w.Sustain), w.Enough)
-}
-
-func readWidening(r *wire.Reader) (w Widening) {
-	if w.Issued = unit.UTC(r.Uint()); w.Issued != 0 {
-		w.Signed = warrant.Signed(r.Bytes())
-		var more bool
-		if r.Flags(&w.Needed, new(bool), &more); more { // the previous format may set the second flag, and has no more
-			w.Sustain, w.Enough = r.Millis(), unit.UTC(r.Uint())
-		}
-	}
-	return w
-}
 
 func (s *Shard) lacksWidening(q *checkin.Request) bool {
 	return q.Telemetry.Widened < s.assignment.Widening.Issued
@@ -102,7 +69,7 @@ func equipmentOf(a *ledger.Account, fullWithin time.Duration) admission.Equipmen
 
 // suited reports whether the request's home is planned for as any other. Nobody could take over from a slow load in a
 // dip, or until it is back: its response has the room.
-func (s *Shard) suited(f fitness) bool { return f == fit || f == giving && !s.atRest() }
+func (s *Shard) suited(f fitness) bool { return f == fit || f == giving && !s.homeIsIdle() }
 
 // speaks reports whether a device's program and envelope allow the shard's product.
 func (s *Shard) speaks(q *checkin.Request, a *ledger.Account, oldAgent bool) bool {
@@ -130,12 +97,6 @@ func (s *Shard) addWarrants(position int, reply *checkin.Reply) {
 	} else {
 		s.tellOfTest(reply)
 	}
-}
-
-// withoutWarrants leaves out the bytes that only homes need, since summaries go to every node, many times a second.
-func (a Assignment) withoutWarrants() Assignment {
-	a.Widening.Signed, a.Test.Signed = "", ""
-	return a
 }
 
 // sellsOther reports whether a neighbour's region has sold another product, or is in another group. Its homes then cannot stand in for this one's.

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 )
 
 // A lender keeps room for two of its largest homes beside those that are silent, which is more than a small loan's transit.
 func TestASmallRegionRecallsItsLoanThoughSomeHomesNeverReturn(t *testing.T) {
 	w := armed(t, 1, static, 120, 120)
 	north, south := w.regions[0], w.regions[1]
-	w.reorder(south, func(a *shard.Assignment) { a.Cover = 75 })
+	w.reorder(south, func(a *directive.Assignment) { a.Cover = 75 })
 	north.cut = true
 	w.run(2 * static.Lease)
 	if north.Summary().Lent == 0 {

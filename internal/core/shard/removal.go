@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"strings"
 )
 
 // A removed device's customer has left. It is given no share and no fallback, and has no vote, but it keeps its place and its key.
@@ -38,10 +37,4 @@ func (s *Shard) countRemoved(m *Summary) {
 			m.Enrolled, m.Unplugged = m.Enrolled-1, m.Unplugged+1
 		}
 	}
-}
-
-// ownedBy reports whether a device's name is a customer's id, alone or before a slash.
-func ownedBy(name, customer string) bool {
-	rest, found := strings.CutPrefix(name, customer)
-	return found && (rest == "" || rest[0] == '/')
 }

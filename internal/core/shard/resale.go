@@ -5,7 +5,6 @@ import (
 	"prearm/internal/core/planner"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
-	"prearm/protocol/wire"
 )
 
 // In a change of product the fleet keeps to what both contracts ask at the depth where they meet. A shard's part of that
@@ -34,10 +33,4 @@ func (s *Shard) change() planner.Change {
 	}
 	c.Target, c.InDip, c.Owed = withLoans(now), withLoans(min(first, own.To)), withLoans(min(own.From, own.To))
 	return c
-}
-
-func appendResale(b []byte, r planner.Resale) []byte { return wire.Uint(wire.Uint(b, r.From), r.To) }
-
-func readResale(r *wire.Reader) planner.Resale {
-	return planner.Resale{From: unit.Watts(r.Uint()), To: unit.Watts(r.Uint())}
 }

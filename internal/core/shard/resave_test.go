@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -16,16 +20,16 @@ func TestOnlyReportsThatTheAuthorityHasSignedAreSavedAgain(t *testing.T) {
 	thief := ed25519.NewKeyFromSeed([]byte("a thief's key, of thirty-two B.."))
 	for want, key := range map[int]ed25519.PrivateKey{reports: authority, 0: thief} {
 		w := newWorld(t, 1, static, 1)
-		r, x, confirmed := w.regions[0], shard.Extract{}, 0
+		r, x, confirmed := w.regions[0], extract.Extract{}, 0
 		for n := range checkin.ReportNumber(reports) {
-			x.Reports = append(x.Reports, shard.Filed{Index: 1, Device: r.homes[0].ID, Report: checkin.Report{Number: n + 1, Duration: time.Millisecond}})
+			x.Reports = append(x.Reports, filing.Filed{Index: 1, Device: r.homes[0].ID, Report: checkin.Report{Number: n + 1, Duration: time.Millisecond}})
 		}
 		for _, signed := range x.Resavings(key) {
-			e := shard.Entry{Order: &shard.Order{Resave: signed}}
-			r.Prove(&e, checkin.PublicKey(authority.Public().(ed25519.PublicKey)), (*shard.Voucher).SignedBy)
+			e := shard.Entry{Order: &directive.Order{Resave: signed}}
+			r.Prove(&e, checkin.PublicKey(authority.Public().(ed25519.PublicKey)), (*proof.Voucher).SignedBy)
 			w.commit(r, e)
 			w.commit(r, e)
-			v, _ := r.Vet(shard.Order{Resave: signed})
+			v, _ := r.Vet(directive.Order{Resave: signed})
 			confirmed += len(v.Saved)
 		}
 		if got := r.Summary().Reports; got != uint64(want) || confirmed != want {

@@ -27,7 +27,7 @@ type returning struct {
 // them beside a whole share, whose responses nothing can cut.
 func (s *Shard) noteReturning() {
 	l, a, r := &s.ledger, &s.assignment, &s.returning
-	if r.gone = 0; l.Foreign() == 0 || s.age >= r.until {
+	if r.gone = 0; l.Foreign() == 0 || s.log.Age >= r.until {
 		*r = returning{}
 	}
 	age := l.Now.Fast.Sub(s.calm.until)
@@ -46,7 +46,7 @@ func (s *Shard) noteReturning() {
 	}
 	calm := s.calm.length + age
 	if running := l.ResponsesFrom(slotAt(calm)) - max(0, l.Responses.Total-l.Foreign()) - l.Stuck - l.Headroom; running > r.peak {
-		r.peak, r.until = running, s.age+max(window, a.Terms.Lease)-a.Terms.LongestInterval()
+		r.peak, r.until = running, s.log.Age+max(window, a.Terms.Lease)-a.Terms.LongestInterval()
 	}
 	if left := s.swapLeft(); left > 0 {
 		r.gone = slotAt(calm - plan.ReleaseDwell + left)

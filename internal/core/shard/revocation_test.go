@@ -3,15 +3,17 @@ package shard_test
 import (
 	"testing"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
 func TestARevocationIsKeptForItsDevice(t *testing.T) {
 	w := newWorld(t, 1, static, 10)
-	r, signed := w.regions[0], shard.Revocation{1, 63: 2}
+	r, signed := w.regions[0], roster.Revocation{1, 63: 2}
 	id := r.homes[0].ID
-	for _, o := range []shard.Order{{Revoke: []shard.Revoked{{Device: id}}}, {Revoke: []shard.Revoked{{Device: id, Signature: &signed}}}, {Revoke: []shard.Revoked{{Device: id}}, Disown: true}} {
+	for _, o := range []directive.Order{{Revoke: []roster.Revoked{{Device: id}}}, {Revoke: []roster.Revoked{{Device: id, Signature: &signed}}}, {Revoke: []roster.Revoked{{Device: id}}, Disown: true}} {
 		if err := w.commit(r, shard.Entry{Order: &o}).Err; err != nil {
 			t.Fatal(err)
 		}
@@ -23,7 +25,7 @@ func TestARevocationIsKeptForItsDevice(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if a := restored.Admission(id); a.Revocation == nil || *a.Revocation != signed || a.PublicKey != (checkin.PublicKey{}) {
+	if a := restored.Roster().Admission(id); a.Revocation == nil || *a.Revocation != signed || a.PublicKey != (checkin.PublicKey{}) {
 		t.Errorf("a snapshot gives %+v", a)
 	}
 }

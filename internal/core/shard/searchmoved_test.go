@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
@@ -13,18 +15,18 @@ func TestShardsCountAMovingHomeOnceWheneverEachIsRead(t *testing.T) {
 	ids := []checkin.DeviceID{id}
 	enrolled := func() *Shard {
 		s := New(1)
-		if _, err := s.enroll([]Applicant{{ID: id, Name: "home", Rating: 1000}}, 0); err != nil {
+		if _, err := s.enroll([]roster.Applicant{{ID: id, Name: "home", Rating: 1000}}, 0); err != nil {
 			t.Fatal(err)
 		}
 		return s
 	}
 	left, arrived := enrolled(), New(2)
-	left.transfer(&Transfer{Leave: ids, Release: ids}, 0)
+	left.transfer(&moves.Transfer{Leave: ids, Release: ids}, 0)
 	where, _ := left.Whereabouts(ids)
-	arrived.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
+	arrived.transfer(&moves.Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
 
 	count := func(s *Shard, routedAt ID) int {
-		q := Search{State: StateNew, Limit: 9}
+		q := roster.Search{State: roster.StateNew, Limit: 9}
 		if routedAt != 0 {
 			q.Moved = map[checkin.DeviceID]bool{id: routedAt == s.id}
 		}
@@ -47,13 +49,13 @@ func TestShardsCountAMovingHomeOnceWheneverEachIsRead(t *testing.T) {
 func TestAHomeThatWasEnrolledBesideItsIDsShardIsListedOnceWhereverItGoes(t *testing.T) {
 	id := checkin.Place("home", []ID{1})
 	ids, named, first := []checkin.DeviceID{id}, New(1), New(2)
-	if _, err := first.enroll([]Applicant{{ID: id, Name: "home", Rating: 1000, Holds: new(plan.Curve)}}, 0); err != nil {
+	if _, err := first.enroll([]roster.Applicant{{ID: id, Name: "home", Rating: 1000, Holds: new(plan.Curve)}}, 0); err != nil {
 		t.Fatal(err)
 	}
-	first.transfer(&Transfer{Leave: ids, Release: ids}, 0)
+	first.transfer(&moves.Transfer{Leave: ids, Release: ids}, 0)
 	where, _ := first.Whereabouts(ids)
-	named.transfer(&Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
-	if q := (Search{Enrolled: true, Limit: 9}); len(first.Search(q).Devices) != 1 || len(named.Search(q).Devices) != 0 {
+	named.transfer(&moves.Transfer{Adopt: [][]byte{where[0].Parcel}}, 0)
+	if q := (roster.Search{Enrolled: true, Limit: 9}); len(first.Search(q).Devices) != 1 || len(named.Search(q).Devices) != 0 {
 		t.Errorf("its first shard lists %v, and the other %v", first.Search(q).Devices, named.Search(q).Devices)
 	}
 }

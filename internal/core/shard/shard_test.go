@@ -10,7 +10,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"prearm/api/topology"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -49,7 +53,7 @@ func TestARequestIsServedOnce(t *testing.T) {
 	// The reply was lost, so the next request carries the first report again.
 	_, _, out = w.ask(checkin.Request{Number: 6, Reports: []checkin.Report{{Number: 1}, {Number: 2}}})
 	var filed []checkin.ReportNumber
-	err := shard.ReadDeposit(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) { filed = append(filed, r.Number) })
+	err := deposit.Read(out.Saved.Data, func(_ checkin.DeviceID, r *checkin.Report) { filed = append(filed, r.Number) })
 	if err != nil || !cmp.Equal(filed, []checkin.ReportNumber{2}) {
 		t.Errorf("filed %v, %v", filed, err)
 	}
@@ -165,13 +169,13 @@ func TestWhoIsTurnedAway(t *testing.T) {
 	if _, a, _ := w.ask(checkin.Request{Number: 1, Offer: checkin.MaxWatts}); a.Plan.Curve.Watts != r.homes[0].Rating {
 		t.Errorf("an offer beyond the rating got %v", a.Plan.Curve)
 	}
-	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: r.homes[0].ID}}}}).Err; err != nil {
+	if err := w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: r.homes[0].ID}}}}).Err; err != nil {
 		t.Fatal(err)
 	}
 	if verdict, _, _ := w.ask(checkin.Request{Number: 3}); verdict != shard.Stranger || r.Summary().Ceiling[0] == 0 {
 		t.Errorf("a revoked device got verdict %v, or left the ceiling before its lease ended", verdict)
 	}
-	if err := w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: 1}}}}).Err; !errors.Is(err, shard.ErrNotEnrolled) {
+	if err := w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: 1}}}}).Err; !errors.Is(err, roster.ErrNotEnrolled) {
 		t.Errorf("revoking a stranger: %v", err)
 	}
 }
@@ -183,20 +187,20 @@ func TestEnrolmentIsAllOrNothing(t *testing.T) {
 		t.Errorf("fallbacks add up to %d W of %d W", s.Fallbacks, r.assignment.Share)
 	}
 	old := r.homes[7].Member
-	if out := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{old.Applicant}}}); out.Err != nil || out.Enrolled[0] != old {
+	if out := w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{old.Applicant}}}); out.Err != nil || out.Enrolled[0] != old {
 		t.Errorf("enrolling again gave %+v, %v", out.Enrolled, out.Err)
 	}
-	changed, fresh := old.Applicant, shard.Applicant{ID: checkin.Place("new", []shard.ID{1}), Name: "new", Rating: 1}
+	changed, fresh := old.Applicant, roster.Applicant{ID: checkin.Place("new", []shard.ID{1}), Name: "new", Rating: 1}
 	changed.Rating++
-	err := w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{fresh, changed}}}).Err
-	if !errors.Is(err, shard.ErrRefused) || !strings.Contains(err.Error(), old.Name) || r.Summary().Enrolled != 1000 {
+	err := w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{fresh, changed}}}).Err
+	if !errors.Is(err, roster.ErrRefused) || !strings.Contains(err.Error(), old.Name) || r.Summary().Enrolled != 1000 {
 		t.Errorf("got %v, with %d enrolled", err, r.Summary().Enrolled)
 	}
 }
 
 func TestAnEntryFromAnotherTermChangesNothing(t *testing.T) {
 	s := shard.New(1)
-	e := shard.Entry{Stamp: ledger.Stamp{Term: 1}, Assignment: shard.Assignment{Revision: 1}}
+	e := shard.Entry{Stamp: ledger.Stamp{Term: 1}, Assignment: directive.Assignment{Revision: 1}}
 	if out := s.Apply(1, 2, &e, true); !errors.Is(out.Err, shard.ErrDeposed) || s.Assignment().Revision != 0 {
 		t.Errorf("got %v, and the assignment %+v", out.Err, s.Assignment())
 	}
@@ -233,8 +237,8 @@ func FuzzDecode(f *testing.F) {
 				t.Error(err)
 			}
 		}
-		_, _ = shard.DecodeExtract(data)
-		_ = shard.ReadDeposit(data, func(checkin.DeviceID, *checkin.Report) {})
+		_, _ = extract.DecodeExtract(data)
+		_ = deposit.Read(data, func(checkin.DeviceID, *checkin.Report) {})
 		if n, err := shard.Batch(data).Count(); err == nil {
 			shard.Answers(data).Cut(n)
 		}

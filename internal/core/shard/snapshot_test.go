@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -27,10 +28,10 @@ func TestASnapshotGivesTheSameShardWhereverItsPiecesEnd(t *testing.T) {
 		e.CheckIns = e.CheckIns.Append(h.ID, q.Append(nil))
 	}
 	w.commit(r, e)
-	w.commit(r, ordered(r, 5, shard.Suspend))
+	w.commit(r, ordered(r, 5, directive.Suspend))
 	snapshot := r.Snapshot()
 	want, err := shard.Restore(snapshot)
-	if err != nil || want.StubBytes() == 0 {
+	if err != nil || want.Stubs().InMemory() == 0 {
 		t.Fatalf("it has no stubs, or the error is %v", err)
 	}
 	for n := 1; n < len(snapshot); n++ {

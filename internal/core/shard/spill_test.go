@@ -3,12 +3,13 @@ package shard
 import (
 	"testing"
 
+	"prearm/internal/core/directive"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
 func TestATurnInThePreviousFormatGoesOnByDepth(t *testing.T) {
-	b := appendAssignment(nil, Assignment{Revision: 3, Share: 200, Leeway: 400})
+	b := directive.AppendAssignment(nil, directive.Assignment{Revision: 3, Share: 200, Leeway: 400})
 	r := wire.NewReader(b[:len(b)-8]) // that format lacks the last eight numbers
 	if o := readPreviousAssignment(&r); r.End() != nil || o.Resale.From != 600 || o.Resale.To != 200 || o.FleetResale != o.Resale || o.Leeway != 400 {
 		t.Errorf("read %+v: %v", o, r.End())

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/contract"
 )
 
@@ -21,10 +21,10 @@ func TestAStaircaseHoldsThroughDrift(t *testing.T) {
 }
 
 func TestAStaircaseFollowsItsContract(t *testing.T) {
-	for name, change := range map[string]func(*shard.Assignment){
-		"shrink by a tenth": func(o *shard.Assignment) { o.Share = o.Share.Percent(90) },
-		"shrink by half":    func(o *shard.Assignment) { o.Share /= 2 },
-		"turn to static":    func(o *shard.Assignment) { o.Terms.Product = contract.Static },
+	for name, change := range map[string]func(*directive.Assignment){
+		"shrink by a tenth": func(o *directive.Assignment) { o.Share = o.Share.Percent(90) },
+		"shrink by half":    func(o *directive.Assignment) { o.Share /= 2 },
+		"turn to static":    func(o *directive.Assignment) { o.Terms.Product = contract.Static },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -70,7 +70,7 @@ func (s *Shard) renewShare(e *Entry) {
 		s.settleLapses(e.Neighbours)
 	}
 	a := &s.assignment
-	s.holder.Follow(s.id, s.index, s.ledger.Now.Fast, standby.Terms{
+	s.holder.Follow(s.id, s.log.Index, s.ledger.Now.Fast, standby.Terms{
 		Epoch: a.Epoch, Revision: a.Revision, Product: a.Terms.Product, Term: s.ledger.LongestLease(), Watts: s.takable(), Share: a.Share,
 	})
 }

@@ -4,22 +4,23 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"prearm/internal/core/piecewise"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
 func shardOf(t testing.TB, homes int) *Shard {
-	s, applicants := New(1), make([]Applicant, homes)
+	s, applicants := New(1), make([]roster.Applicant, homes)
 	for i := range applicants {
-		applicants[i] = Applicant{ID: 1<<48 | checkin.DeviceID(i+1), Rating: 3000}
+		applicants[i] = roster.Applicant{ID: 1<<48 | checkin.DeviceID(i+1), Rating: 3000}
 	}
 	if _, err := s.enroll(applicants, 0); err != nil {
 		t.Fatal(err)
@@ -31,7 +32,7 @@ func shardOf(t testing.TB, homes int) *Shard {
 func everyHomeReports(s *Shard, event int) {
 	for i := range s.contacts {
 		r := checkin.Report{Nonce: 3e9, Number: checkin.ReportNumber(event + 1), Crossing: 1_800_000_000_000, Duration: 6 * time.Second, Energy: unit.Millijoules(i) * unit.Joule}
-		s.contacts[i].filing.add(&s.stubs, &r)
+		s.Stubs().Remember(&s.contacts[i].filing, &r)
 	}
 }
 
@@ -42,56 +43,13 @@ func fileStubs(s *Shard) (file []byte) {
 	return file
 }
 
-// Promise 4. Replicas file their stubs at different times, and must still agree.
-func TestWhereTheStubsAreChangesNoAnswerAndNoSnapshot(t *testing.T) {
-	const homes = 3
-	random, plain, s := rand.New(rand.NewPCG(1, 2)), shardOf(t, homes), shardOf(t, homes)
-	var model [homes]remembered
-	finish, held := func() {}, 0
-	for step := range 20_000 {
-		switch random.IntN(200) {
-		case 0:
-			stubs, filed := s.TidyStubs()
-			finish = func() { filed(bytes.NewReader(slices.Clone(stubs))) }
-		case 1, 2, 3, 4:
-			finish()
-			finish = func() {}
-		case 5:
-			var snapshot []byte
-			s.StreamSnapshot(func(piece []byte) { snapshot = append(snapshot, piece...) })
-			restored, err := Restore(snapshot)
-			if s = restored; err != nil || !bytes.Equal(snapshot, plain.Snapshot()) {
-				t.Fatalf("at step %d the snapshots differ, or the error is %v", step, err)
-			}
-		}
-		i, boot := random.IntN(homes), checkin.Nonce(random.IntN(2))
-		r := &checkin.Report{
-			Nonce: checkin.Nonce(random.IntN(2)), Number: checkin.ReportNumber(step/40 + random.IntN(8)), Energy: unit.Millijoules(random.IntN(2)),
-			Crossing: unit.UTC(random.IntN(3) * 60_000), EarlyEnd: random.IntN(4) == 0,
-		}
-		f, want := &s.contacts[i].filing, model[i].holds(r, boot)
-		if f.holds(&s.stubs, r, boot) != want || !slices.Equal(f.namesakes(&s.stubs, r), model[i].stubs.of(r.ID())) {
-			t.Fatalf("at step %d it differs from a plain list about %+v", step, r)
-		}
-		if want {
-			held++
-			continue
-		}
-		model[i].add(appendDatedStub(nil, datedStubOf(r)))
-		f.add(&s.stubs, r)
-		plain.contacts[i].filing.add(&plain.stubs, r)
-	}
-	if held < 1000 || held > 19_000 {
-		t.Errorf("%d reports were held, which tests too little", held)
-	}
-}
-
 func TestFiledStubsTakeNoMemoryHoweverManyEventsThereWere(t *testing.T) {
 	s := shardOf(t, 100)
 	for event := range 60 {
 		everyHomeReports(s, event)
-		if fileStubs(s); cap(s.stubs.tail) > 0 {
-			t.Fatalf("after event %d they take %d bytes", event, cap(s.stubs.tail))
+		fileStubs(s)
+		if room := reflect.ValueOf(s.Stubs()).Elem().FieldByName("tail").Cap(); room > 0 {
+			t.Fatalf("after event %d they take %d bytes", event, room)
 		}
 	}
 }
@@ -138,7 +96,7 @@ func TestARestoreFilesItsStubsAsFarAsTheDiskHasRoom(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if held := restored.StubBytes(); held < 128<<10 != (room == len(snapshot)) {
+		if held := restored.Stubs().InMemory(); held < 128<<10 != (room == len(snapshot)) {
 			t.Errorf("with room for %d bytes, %d are in memory", room, held)
 		}
 		if everyHomeReports(restored, 20); !bytes.Equal(restored.Snapshot(), s.Snapshot()) {

@@ -6,19 +6,21 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 )
 
 func TestADeviceThatBreaksABoundIsNamedForAWhile(t *testing.T) {
-	for want, lie := range map[shard.Breaches]func(*liar, *checkin.Request){
-		shard.NeverGranted:  func(_ *liar, q *checkin.Request) { q.Version += 7 },
-		shard.FalseResponse: func(_ *liar, q *checkin.Request) { q.Frozen = true },
-		shard.OverRating:    func(_ *liar, q *checkin.Request) { q.Offer++ },
-		shard.OverTime:      func(_ *liar, q *checkin.Request) { q.Reports = []checkin.Report{{Number: 1, Duration: time.Hour}} },
-		shard.OverCount:     func(l *liar, _ *checkin.Request) { l.boot = math.MaxUint32 },
-		shard.OverQuota: func(l *liar, q *checkin.Request) {
+	for want, lie := range map[roster.Breaches]func(*liar, *checkin.Request){
+		roster.NeverGranted:  func(_ *liar, q *checkin.Request) { q.Version += 7 },
+		roster.FalseResponse: func(_ *liar, q *checkin.Request) { q.Frozen = true },
+		roster.OverRating:    func(_ *liar, q *checkin.Request) { q.Offer++ },
+		roster.OverTime:      func(_ *liar, q *checkin.Request) { q.Reports = []checkin.Report{{Number: 1, Duration: time.Hour}} },
+		roster.OverCount:     func(l *liar, _ *checkin.Request) { l.boot = math.MaxUint32 },
+		roster.OverQuota: func(l *liar, q *checkin.Request) {
 			for n := range checkin.ReportNumber(6) {
 				q.Reports = append(q.Reports, checkin.Report{Nonce: checkin.Nonce(l.sequence), Number: n + 1, Power: make([]checkin.Breakpoint, 64)})
 			}
@@ -57,15 +59,15 @@ func TestAVersionThatAThiefRaisedIsHeldAgainstItsHomeOnlyOnce(t *testing.T) {
 }
 
 func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
-	for _, resume := range []shard.SuspensionAction{shard.Resume, shard.ResumeAll} {
+	for _, resume := range []directive.SuspensionAction{directive.Resume, directive.ResumeAll} {
 		w := newWorld(t, 1, static, 10)
 		r, l := w.regions[0], w.liar(0)
-		order := func(action shard.SuspensionAction, id checkin.DeviceID) error {
-			return w.commit(r, shard.Entry{Order: &shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}).Err
+		order := func(action directive.SuspensionAction, id checkin.DeviceID) error {
+			return w.commit(r, shard.Entry{Order: &directive.Order{Suspension: directive.Suspension{Action: action, Device: id}}}).Err
 		}
 		l.ask(checkin.Request{Offer: checkin.MaxWatts})
 		l.ask(claiming(l.held, l.Rating))
-		if err := errors.Join(order(shard.Suspend, l.ID), order(shard.Suspend, l.ID)); err != nil {
+		if err := errors.Join(order(directive.Suspend, l.ID), order(directive.Suspend, l.ID)); err != nil {
 			t.Fatal(err)
 		}
 		if s := r.Summary(); s.Floor[plan.Deepest] != 0 || s.Ceiling[0] != l.Rating || s.Suspended != 1 || s.Suspects != 0 {
@@ -91,7 +93,7 @@ func TestASuspendedDeviceGetsNoShareUntilItIsBroughtBack(t *testing.T) {
 		if reply, _ := l.ask(claiming(l.held, l.Rating)); reply.Plan.Curve.Watts == 0 || r.Summary().Suspended != 0 {
 			t.Errorf("once it is back it got %+v", reply)
 		}
-		if err := order(shard.Suspend, 1); !errors.Is(err, shard.ErrNotEnrolled) {
+		if err := order(directive.Suspend, 1); !errors.Is(err, roster.ErrNotEnrolled) {
 			t.Errorf("suspending a stranger: %v", err)
 		}
 	}

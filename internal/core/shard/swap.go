@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/planner"
@@ -51,19 +52,19 @@ func readSwap(r *wire.Reader) (w swap) {
 
 // swapTo returns the swap that an assignment of another product begins. There is none if the shard has missed a turn.
 // It renews no plan unless it is told when the change began, nor if the plans have yet to follow a smaller share, whose lease may end sooner.
-func (s *Shard) swapTo(o *Assignment) swap {
+func (s *Shard) swapTo(o *directive.Assignment) swap {
 	from, left := s.assignment.Terms.Product, min(s.assignment.Terms.Lease, o.Terms.Lease)-swapMargin
 	if o.Kept == 0 {
-		return swap{from: from, ends: s.age + max(0, left)}
+		return swap{from: from, ends: s.log.Age + max(0, left)}
 	}
-	if left -= max(0, s.timeline.Now.Sub(o.TurnedAt)); from != o.TurnedFrom || left <= 0 {
+	if left -= max(0, s.log.Now.Sub(o.TurnedAt)); from != o.TurnedFrom || left <= 0 {
 		return swap{}
 	}
-	return swap{s.budgetFor(s.ledger.Leased.Needs(from)) <= s.budget().Target, from, s.age + left}
+	return swap{s.budgetFor(s.ledger.Leased.Needs(from)) <= s.budget().Target, from, s.log.Age + left}
 }
 
 // swapLeft returns the longest lease that a plan of the earlier product may have.
-func (s *Shard) swapLeft() time.Duration { return (s.swap.ends - s.age).Truncate(time.Millisecond) }
+func (s *Shard) swapLeft() time.Duration { return (s.swap.ends - s.log.Age).Truncate(time.Millisecond) }
 
 // kept returns the budget that the shard has beyond its share, for any product but the present.
 func (s *Shard) kept() unit.Watts {
@@ -96,7 +97,7 @@ func (s *Shard) outlastsResponses() bool {
 
 // keepsEarlier reports whether a curve is of a product that the shard is leaving in a swap.
 func (s *Shard) keepsEarlier(c plan.Curve) bool {
-	return s.swap.ends > s.age && c.Watts > 0 && !s.assignment.Terms.Product.Granted(c)
+	return s.swap.ends > s.log.Age && c.Watts > 0 && !s.assignment.Terms.Product.Granted(c)
 }
 
 // keptLease returns the longest lease with which the request's home may be sent such a curve.
@@ -118,8 +119,8 @@ func (s *Shard) hasTimeToKeep(c plan.Curve) bool {
 	return s.keepsEarlier(c) && s.renewableFor() > 0 && s.keptLease(c) > leastKeptLease && !s.learning()
 }
 
-// atRest reports whether the request's home is in no activation, and gives nothing.
-func (s *Shard) atRest() bool { return !s.request.Frozen && s.request.Holding.Watts == 0 }
+// homeIsIdle reports whether the request's home is in no activation, and gives nothing.
+func (s *Shard) homeIsIdle() bool { return !s.request.Frozen && s.request.Holding.Watts == 0 }
 
 // mayKeep reports whether a home holds such a plan, and may keep it. With room in the present product, only a load at rest
 // needs to, or a home that cannot serve that product. Any other turns as it is, or gives way in part.
@@ -127,7 +128,7 @@ func (s *Shard) mayKeep(a *ledger.Account, b planner.Budget, suited bool) bool {
 	if !s.hasTimeToKeep(a.Gives(a.Held.Curve)) || s.outgrewResponse(a) {
 		return false
 	}
-	return b.Kept > 0 || (a.Switched || !suited) && s.atRest() && !a.Deaf()
+	return b.Kept > 0 || (a.Switched || !suited) && s.homeIsIdle() && !a.Deaf()
 }
 
 // mostEarlier returns how much of a target may still be in such plans. It falls to nothing in the last sixth of a
@@ -145,7 +146,7 @@ func (s *Shard) earlierWithinPart() unit.Watts {
 	if needs <= part {
 		return ledger.Unbounded
 	}
-	return handover.Portion(l.Ceiling.Total-l.ByShape[a.Terms.Product.Shape].Total, part, needs) - s.roster.largest
+	return handover.Portion(l.Ceiling.Total-l.ByShape[a.Terms.Product.Shape].Total, part, needs) - s.roster.Largest()
 }
 
 // passesPart reports whether loads keep an earlier product's plans here, until the region's other shards have their part.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/directive"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -17,7 +17,7 @@ func TestAShardThatMissedATurnRenewsNoEarlierPlan(t *testing.T) {
 		homes := w.regions[0].homes
 		homes[0], homes[2] = homes[2], homes[0]
 		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
-		w.reorder(w.regions[0], func(o *shard.Assignment) {
+		w.reorder(w.regions[0], func(o *directive.Assignment) {
 			o.Terms.Product, o.Share, o.Kept, o.TurnedAt, o.TurnedFrom = contract.Droop, 0, o.Share, a.Time, from
 		})
 		_, b, _ := w.ask(checkin.Request{Number: 2, Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Minute})
@@ -33,7 +33,7 @@ func TestASwapRenewsNoResponseThatALoadHasOutgrown(t *testing.T) {
 		homes := w.regions[0].homes
 		homes[0], homes[2] = homes[2], homes[0]
 		_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
-		w.reorder(w.regions[0], func(o *shard.Assignment) {
+		w.reorder(w.regions[0], func(o *directive.Assignment) {
 			o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, a.Time
 		})
 		_, b, _ := w.ask(checkin.Request{Number: 2, Frozen: true, Offer: draw, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Minute, Holding: a.Plan.Curve})
@@ -68,8 +68,8 @@ func TestHomesThatCannotServeANewProductLeaveAsOthersTakeOver(t *testing.T) {
 			}
 		}
 		w.run(time.Minute)
-		w.reorder(r, func(o *shard.Assignment) {
-			o.Terms.Product, o.Widening = contract.Droop, shard.Widening{Issued: 1, Needed: true}
+		w.reorder(r, func(o *directive.Assignment) {
+			o.Terms.Product, o.Widening = contract.Droop, directive.Widening{Issued: 1, Needed: true}
 			o.Terms.Product.BatteriesOnly = true
 		})
 		if least := w.leastDeliverable(terms.Lease); least < 97-7 || r.floor() < 100 {
@@ -85,9 +85,9 @@ func TestATurnSoonAfterAShrinkingKeepsPlansOnlyForTheirOwnLeases(t *testing.T) {
 	offering(r, 4000, 100)
 	w.run(time.Minute)
 	shrunk := w.now
-	w.reorder(r, func(o *shard.Assignment) { o.Share /= 2 })
+	w.reorder(r, func(o *directive.Assignment) { o.Share /= 2 })
 	w.run(2 * time.Second)
-	w.reorder(r, func(o *shard.Assignment) {
+	w.reorder(r, func(o *directive.Assignment) {
 		o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, r.Summary().Time
 	})
 	w.run(static.Lease / 3)
@@ -131,7 +131,7 @@ func TestATurnToASmallerShareStaysBetweenTheTwoContracts(t *testing.T) {
 			w.run(10 * time.Second) // the shares are still uneven
 			old := plan.Curve{Watts: r.assignment.Share, Shape: c.from.Shape}
 			next := plan.Curve{Watts: old.Watts.Percent(c.percent), Shape: c.to.Shape}
-			w.reorder(r, func(o *shard.Assignment) {
+			w.reorder(r, func(o *directive.Assignment) {
 				o.Terms.Product, o.Share, o.Resale.From, o.Resale.To = c.to, next.Watts, old.Watts, next.Watts
 				o.FleetResale = o.Resale
 			})

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	books "prearm/internal/core/armed"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
@@ -61,7 +64,7 @@ func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
 		t.Errorf("the floor is %.0f%%, though the homes have said what they hold", floor)
 	}
 	before := w.inForce(r, plan.Full)
-	w.reorder(r, func(o *shard.Assignment) { o.Share = o.Share.Percent(110) })
+	w.reorder(r, func(o *directive.Assignment) { o.Share = o.Share.Percent(110) })
 	var err error
 	if r.Shard, err = shard.Restore(r.Snapshot()); err != nil {
 		t.Fatal(err)
@@ -77,7 +80,7 @@ func TestNoShareRisesBesideAThiefsPlansThatOutlastTheWait(t *testing.T) {
 	for i, step := range []func(){
 		func() {},
 		func() {
-			w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: captives[0].ID}}}})
+			w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: captives[0].ID}}}})
 		},
 		func() { captives[1].dark = false; w.run(time.Minute) },
 	} {
@@ -118,7 +121,7 @@ func TestAfterATheftAResponseUnderTheThiefsPlanIsCounted(t *testing.T) {
 		}
 	}
 	say(400) // few enough watts for the other homes to fill the larger share
-	w.reorder(r, func(o *shard.Assignment) { o.Share += shed })
+	w.reorder(r, func(o *directive.Assignment) { o.Share += shed })
 	w.run(time.Minute)
 	limit := r.assignment.Share.Percent(contract.CeilingPercent)
 	if all := w.inForce(r, plan.Full) + shed; all > limit || all < r.assignment.Share {
@@ -138,7 +141,7 @@ func leftOff(t *testing.T, seed uint64, percent int) (*world, *region) {
 	w.run(time.Minute)
 	car.lying = true // by naming the thief's plan
 	car.speaks = func(q *checkin.Request) { q.Holding = plan.Curve{Watts: car.Rating.Percent(percent)} }
-	w.reorder(r, func(o *shard.Assignment) { o.LastTheft, o.ReturnTimeout = 1, returnTimeout })
+	w.reorder(r, func(o *directive.Assignment) { o.LastTheft, o.ReturnTimeout = 1, returnTimeout })
 	w.run(time.Minute)
 	car.offer = car.Rating.Percent(percent)
 	return w, r
@@ -170,7 +173,7 @@ func TestAfterATheftALiarDoesNotHoldUpAChangeOfContract(t *testing.T) {
 		h.dark = false // a silent home would hold it up, rightly
 	}
 	w.run(30 * time.Second)
-	w.reorder(r, func(o *shard.Assignment) { o.Share = 0 })
+	w.reorder(r, func(o *directive.Assignment) { o.Share = 0 })
 	w.until("the end of the contract", 2*static.Lease, func() bool {
 		liar.sequence++
 		q := checkin.Request{Number: liar.number(), Version: 1 << 31, Curve: plan.Curve{Watts: liar.Rating}, Left: time.Minute}
@@ -185,17 +188,17 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	r := w.regions[0]
 	own := len(r.homes)
 	const offer = 500
-	periods := func() []shard.PeriodFloor {
+	periods := func() []availability.PeriodFloor {
 		s, err := shard.Restore(r.Snapshot())
 		if err != nil {
 			t.Fatal(err)
 		}
-		return s.Availability(shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}})
+		return s.Availability(availability.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}})
 	}
 	truth := map[unit.UTC]int64{} // the integral of what the fleet's own homes hold, by period
 	run := func(d time.Duration) {
 		w.run(d, w.every(time.Second, func() {
-			period := shard.PeriodOf(r.Summary().Time)
+			period := availability.PeriodOf(r.Summary().Time)
 			for _, h := range r.homes[:own] {
 				truth[period] += 1000 * int64(h.plan.Curve.Watts)
 			}
@@ -205,25 +208,25 @@ func TestAvailabilityLeavesOutDisownedDevices(t *testing.T) {
 	theft := r.Summary().Time
 	for i := range own {
 		name := fmt.Sprint("false-", i)
-		theirs := shard.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: offer}
-		r.homes = append(r.homes, &home{Member: w.commit(r, shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{theirs}}}).Enrolled[0], offer: offer, lying: true})
+		theirs := roster.Applicant{ID: checkin.Place(name, []shard.ID{r.id}), Name: name, Rating: offer}
+		r.homes = append(r.homes, &home{Member: w.commit(r, shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{theirs}}}).Enrolled[0], offer: offer, lying: true})
 	}
 	darken(r.homes[:own/2], true) // so that their shares go to the thief
-	run(shard.Period)
+	run(availability.Period)
 	theirs := r.homes[own:]
 	darken(theirs[:own/2], true)
 	for _, h := range theirs[:own/2] {
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: h.ID}}}})
 	}
-	run(shard.Period)
+	run(availability.Period)
 
 	before := periods()
 	for _, h := range append(theirs, theirs...) { // an order may be repeated
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}, Disown: true}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: h.ID}}, Disown: true}})
 	}
 	for i, p := range periods() {
 		switch most := truth[p.From] * 101 / 100; {
-		case p.From.Add(shard.Period) <= theft:
+		case p.From.Add(availability.Period) <= theft:
 			if !reflect.DeepEqual(p, before[i]) {
 				t.Errorf("a half hour before the theft was %+v, and is now %+v", before[i], p)
 			}
@@ -240,15 +243,15 @@ func TestAvailabilityDoesNotFallWhenADeviceIsDisowned(t *testing.T) {
 	w := armed(t, 1, static, 60)
 	r := w.regions[0]
 	w.run(time.Minute)
-	q := shard.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}
+	q := availability.Query{To: unit.LastUTC, Clocks: timeline.Evidence{TrustWall: true}}
 	q.From = r.Availability(q)[0].From
 	q.To = q.From
 	var record books.Record
-	answer := func() { record.Add(shard.SumFloors(q, nil, r.Availability(q))[0], 0, nil) }
+	answer := func() { record.Add(availability.SumFloors(q, nil, r.Availability(q))[0], 0, nil) }
 	answer()
 	before := record[0]
 	for _, h := range r.homes {
-		w.commit(r, shard.Entry{Order: &shard.Order{Revoke: []shard.Revoked{{Device: h.ID}}, Disown: true}})
+		w.commit(r, shard.Entry{Order: &directive.Order{Revoke: []roster.Revoked{{Device: h.ID}}, Disown: true}})
 	}
 	answer()
 	if len(record) != 2 || !reflect.DeepEqual(record[0], before) || record[1].Mean >= before.Mean || record[1].Cause != books.Disowning {

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -17,7 +20,7 @@ func TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate(t *testing.T) {
 	wrong := right
 	wrong.Crossing = right.Crossing.Add(-time.Hour)
 
-	var x shard.Extract
+	var x extract.Extract
 	number := checkin.Number(1)
 	// send puts a request for each report in one entry, and reports whether the last was called saved.
 	send := func(reports ...checkin.Report) (saved bool) {
@@ -28,12 +31,12 @@ func TestAReportThatIsMovedAndMovedBackInOneEntryKeepsItsDate(t *testing.T) {
 			batch = batch.Append(r.homes[0].ID, q.Append(nil))
 		}
 		out := w.commit(r, shard.Entry{CheckIns: batch})
-		err := shard.ReadDeposit(out.Saved.Data, func(id checkin.DeviceID, stored *checkin.Report) {
+		err := deposit.Read(out.Saved.Data, func(id checkin.DeviceID, stored *checkin.Report) {
 			into := &x.Reports
 			if stored.Partial {
 				into = &x.Parts
 			}
-			*into = append(*into, shard.Filed{Index: r.index, Device: id, Report: *stored})
+			*into = append(*into, filing.Filed{Index: r.index, Device: id, Report: *stored})
 		})
 		var reply checkin.Reply
 		for answers := out.Answers; len(answers) > 0 && err == nil; {

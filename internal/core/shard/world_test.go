@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/admission"
 	"prearm/protocol/checkin"
@@ -43,7 +45,7 @@ type region struct {
 	apart  bool    // nothing passes between it and the other shards, or the fleet group
 	*shard.Shard
 	id         shard.ID
-	assignment shard.Assignment
+	assignment directive.Assignment
 	homes      []*home
 	cut        bool
 	inbox      []packet
@@ -69,7 +71,7 @@ func (c nodeClock) read(now time.Duration) ledger.Reading {
 }
 
 type home struct {
-	shard.Member
+	roster.Member
 	offer          unit.Watts
 	plan           plan.Plan
 	acked          plan.Version
@@ -101,19 +103,19 @@ func newWorld(t testing.TB, seed uint64, terms contract.Terms, sizes ...int) *wo
 	for n, size := range sizes {
 		id := shard.ID(n + 1)
 		r := &region{Shard: shard.New(id), id: id, term: 1}
-		r.assignment = shard.Assignment{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Cover: contract.DefaultCover, Devices: size}
+		r.assignment = directive.Assignment{Revision: 1, Terms: terms, Share: 750 * unit.Watts(size), Cover: contract.DefaultCover, Devices: size}
 		for i := range r.clocks {
 			r.clocks[i] = w.newClock()
 		}
-		applicants := make([]shard.Applicant, size)
+		applicants := make([]roster.Applicant, size)
 		for i := range applicants {
 			kind, name := []checkin.Kind{0, 0, 1, 1, 2}[i%5], fmt.Sprint("home-", i)
-			applicants[i] = shard.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
+			applicants[i] = roster.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Kind: kind, Rating: []unit.Watts{5000, 3000, 7000}[kind]}
 			if admission.Judge(terms.Product, admission.Typical(kind)) == admission.Slow {
 				applicants[i].Kind = checkin.WaterHeater // so that a line has large steps too
 			}
 		}
-		for _, m := range w.commit(r, shard.Entry{Order: &shard.Order{Enroll: applicants}}).Enrolled {
+		for _, m := range w.commit(r, shard.Entry{Order: &directive.Order{Enroll: applicants}}).Enrolled {
 			h := &home{Member: m, next: w.now + w.upTo(time.Second), ppm: w.newClock().ppm}
 			w.redraw(h)
 			r.homes = append(r.homes, h)
@@ -416,7 +418,7 @@ func (w *world) auditFleet() {
 }
 
 // reorder gives a region a new assignment, which its plans may take a while to fit.
-func (w *world) reorder(r *region, change func(*shard.Assignment)) {
+func (w *world) reorder(r *region, change func(*directive.Assignment)) {
 	change(&r.assignment)
 	r.assignment.LongestLease = max(r.assignment.LongestLease, r.assignment.Terms.Lease) // the narrowest envelope that allows it
 	r.assignment.Revision++

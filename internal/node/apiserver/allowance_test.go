@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"prearm/api"
-	"prearm/internal/core/shard"
+	"prearm/internal/core/availability"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
@@ -20,8 +20,8 @@ func TestOvertakenChangesLeaveTheAllowanceOfBlocksAsItWas(t *testing.T) {
 		health := must(w.web.Get(node + "/healthz"))
 		health.Body.Close()
 		first := time.Now().UTC().Truncate(day).Add(2 * day)
-		for from := first; len(sold.Blocks) < contract.MaxBlocks; from = from.Add(shard.Period) {
-			sold.Blocks = append(sold.Blocks, api.Block{From: from, To: from.Add(shard.Period), Shares: sold.Shares})
+		for from := first; len(sold.Blocks) < contract.MaxBlocks; from = from.Add(availability.Period) {
+			sold.Blocks = append(sold.Blocks, api.Block{From: from, To: from.Add(availability.Period), Shares: sold.Shares})
 		}
 		must(w.At(0).SetContract(w.ctx, sold))
 		for try := range contract.MaxBlocks + 20 {

@@ -9,7 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"prearm/api"
-	"prearm/internal/core/shard"
+	"prearm/internal/core/availability"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/contract"
 )
@@ -62,7 +62,7 @@ func TestAHalfHourIsRecordedThoughNobodyAsks(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		from, homes := time.Now(), w.armedFleet()
 		w.live(homes, lease)
-		w.skipTo(from.Add(shard.Period))
+		w.skipTo(from.Add(availability.Period))
 		time.Sleep(70 * time.Second)
 		w.ok(w.authority.Disown(w.ctx, homes[0].ID))
 		if h := w.halfHour(from); h.Revision != 2 || h.Disowned == 0 || h.Earlier[0].Mean != h.Mean+h.Disowned {

@@ -17,6 +17,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/pay"
 	"prearm/internal/core/shard"
@@ -54,8 +55,8 @@ type payroll struct {
 	pay.Reckoning
 	regions []topology.Region
 	asked   []string
-	query   shard.OffersQuery
-	offers  map[shard.ID]*shard.Offers
+	query   earnings.OffersQuery
+	offers  map[shard.ID]*earnings.Offers
 }
 
 // payrollOf asks the regions that a device has been in, or with none all regions.
@@ -65,8 +66,8 @@ func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.Dev
 		return nil, err
 	}
 	t := s.cfg.FleetConfig().Topology
-	p := &payroll{regions: t.Regions, offers: make(map[shard.ID]*shard.Offers)}
-	p.query = shard.OffersQuery{From: span.From, To: span.To, Clocks: books.Floors.Clocks, Forfeits: pay.Forfeits(span, &books), Device: device}
+	p := &payroll{regions: t.Regions, offers: make(map[shard.ID]*earnings.Offers)}
+	p.query = earnings.OffersQuery{From: span.From, To: span.To, Clocks: books.Floors.Clocks, Forfeits: pay.Forfeits(span, &books), Device: device}
 	asking, ctx := errgroup.WithContext(ctx)
 	for _, region := range t.Regions {
 		if device != 0 && !slices.ContainsFunc(t.Routes.Of(device).Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }) {
@@ -74,7 +75,7 @@ func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.Dev
 		}
 		p.asked = append(p.asked, region.Name)
 		for _, id := range region.Founded() {
-			answer := new(shard.Offers)
+			answer := new(earnings.Offers)
 			p.offers[id] = answer
 			asking.Go(func() (err error) {
 				*answer, err = s.cfg.Shards.Offers(ctx, id, p.query)
@@ -95,7 +96,7 @@ func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.Dev
 // divide visits each region that was asked, with its shards.
 func (p *payroll) divide(zone *time.Location, visit func(*pay.Division, []shard.ID) error) error {
 	for i, takings := range p.Takings(zone, p.asked...) {
-		var offers []shard.Offer
+		var offers []earnings.Offer
 		asked := slices.DeleteFunc(slices.Clone(p.regions[i].Shards), func(id shard.ID) bool { return p.offers[id] == nil })
 		for _, id := range asked {
 			offers = slices.Concat(offers, p.offers[id].Filed, p.offers[id].Recent)

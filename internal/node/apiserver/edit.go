@@ -11,7 +11,9 @@ import (
 
 	"prearm/api"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -39,7 +41,7 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	if err := in.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	edit := shard.Edit{Rating: in.Rating, MayRaise: caller(ctx).Role == fleet.Authority}
+	edit := directive.Edit{Rating: in.Rating, MayRaise: caller(ctx).Role == fleet.Authority}
 	var given []string
 	if edit.Retag = in.Tags != nil; edit.Retag {
 		edit.Tags = api.JoinTags(*in.Tags)
@@ -54,7 +56,7 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	devices := make(map[shard.ID][]checkin.DeviceID)
 	for _, id := range in.Devices {
 		if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
-			return nil, shard.ErrNotEnrolled
+			return nil, roster.ErrNotEnrolled
 		}
 		devices[s.shardOf(id)] = append(devices[s.shardOf(id)], id)
 	}
@@ -78,13 +80,13 @@ func (s *Server) editDevices(ctx context.Context, in api.DeviceEdit) (*struct{},
 	for _, id := range slices.Sorted(maps.Keys(devices)) {
 		own := edit
 		own.Devices = devices[id]
-		x.Orders = append(x.Orders, fleet.Order{Shard: id, Seen: progress[id].Orders, Order: shard.Order{Edit: &own}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Seen: progress[id].Orders, Order: directive.Order{Edit: &own}})
 	}
 	return nil, s.order(ctx, changeID(ctx, in), x)
 }
 
 // checkTags refuses an edit that would replace tags which its sender has not seen. It returns how far the shards had got before they were read.
-func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit shard.Edit) (map[shard.ID]fleet.Progress, error) {
+func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit directive.Edit) (map[shard.ID]fleet.Progress, error) {
 	progress, err := s.cfg.Fleet.Progress(ctx)
 	if err != nil {
 		return nil, err
@@ -103,9 +105,9 @@ func (s *Server) checkTags(ctx context.Context, in api.DeviceEdit, edit shard.Ed
 }
 
 // checkRating gives the reason why a shard would pass over a new rating, or why it would not be true.
-func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit shard.Edit) error {
+func (s *Server) checkRating(ctx context.Context, id checkin.DeviceID, edit directive.Edit) error {
 	if _, exists := s.cfg.FleetConfig().Topology.RegionOf(id.Shard()); !exists {
-		return shard.ErrNotEnrolled
+		return roster.ErrNotEnrolled
 	}
 	seen, err := s.served(ctx, id)
 	switch d := seen[id]; {
@@ -132,7 +134,7 @@ func (s *Server) forgetDevice(ctx context.Context, in *DevicePath) (*struct{}, e
 	return nil, s.order(ctx, 0, fleet.Ordering{
 		Note: fmt.Sprintf("forgot device %v", d.ID),
 		Orders: each(s.cfg.FleetConfig().Topology.Routes.Of(d.ID).Shards, func(id shard.ID) fleet.Order {
-			return fleet.Order{Shard: id, Order: shard.Order{Edit: &shard.Edit{Devices: []checkin.DeviceID{d.ID}, Forget: true}}}
+			return fleet.Order{Shard: id, Order: directive.Order{Edit: &directive.Edit{Devices: []checkin.DeviceID{d.ID}, Forget: true}}}
 		}),
 	})
 }

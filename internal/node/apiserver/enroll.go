@@ -18,7 +18,9 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/balance"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/fleetserver"
 	"prearm/protocol/checkin"
@@ -32,7 +34,7 @@ func details(faults []api.Fault) []error {
 
 // A shardBatch is the applicants of one shard, and their places in the request.
 type shardBatch struct {
-	applicants []shard.Applicant
+	applicants []roster.Applicant
 	rows       []int
 }
 
@@ -80,7 +82,7 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 	rows := make(map[shard.ID][]int)
 	for row, id := range ids {
 		if _, exists := config.Topology.RegionOf(id.Shard()); !exists {
-			return nil, shard.ErrNotEnrolled
+			return nil, roster.ErrNotEnrolled
 		}
 		rows[config.Topology.ShardOf(id)] = append(rows[config.Topology.ShardOf(id)], row)
 	}
@@ -90,7 +92,7 @@ func (s *Server) deviceTerms(ctx context.Context, in *body[api.TermsRequest]) (*
 	return reply(terms, inParallel(rows, func(id shard.ID, own []int) error {
 		members, err := s.cfg.Shards.Enrolments(ctx, id, each(own, func(row int) checkin.DeviceID { return ids[row] }))
 		region, _ := config.Topology.RegionOf(id)
-		if errors.Is(err, shard.ErrNotEnrolled) && region.Splits > 0 {
+		if errors.Is(err, roster.ErrNotEnrolled) && region.Splits > 0 {
 			return huma.Error404NotFound(fmt.Sprintf("region %q has no device with one of these ids. It has split, so an id cannot be worked out from a name: "+
 				"use those in the credentials, as a client of the nodes' version does", region.Name))
 		}
@@ -169,7 +171,7 @@ func (s *Server) vet(ctx context.Context, in api.Applications, batches map[shard
 	var mu sync.Mutex
 	config, unheard, added := s.cfg.FleetConfig(), make(map[string]int), make(map[string]int)
 	err = inParallel(batches, func(id shard.ID, own *shardBatch) error {
-		v, err := s.cfg.Shards.Vet(ctx, id, shard.Order{Enroll: own.applicants, LeastShare: config.LeastShare(id, config.Schedule)})
+		v, err := s.cfg.Shards.Vet(ctx, id, directive.Order{Enroll: own.applicants, LeastShare: config.LeastShare(id, config.Schedule)})
 		if err != nil || len(v.Newcomers) == 0 {
 			return own.explain(err)
 		}
@@ -203,7 +205,7 @@ func (s *Server) vet(ctx context.Context, in api.Applications, batches map[shard
 func (s *Server) readAdmitted(ctx context.Context, applicants []api.Applicant, batches map[shard.ID]*shardBatch, newcomers int) ([]admitted, error) {
 	result := make([]admitted, len(applicants))
 	err := inParallel(batches, func(id shard.ID, own *shardBatch) error {
-		v, err := s.cfg.Shards.Vet(ctx, id, shard.Order{Enroll: own.applicants})
+		v, err := s.cfg.Shards.Vet(ctx, id, directive.Order{Enroll: own.applicants})
 		if err != nil || len(v.Fallbacks) != len(own.rows) {
 			return cmp.Or(err, fmt.Errorf("shard %d refused its part", id))
 		}
@@ -294,7 +296,7 @@ func sortIntoShards(in api.Applications, ids []checkin.DeviceID, t topology.Topo
 			own = &shardBatch{}
 			batches[t.ShardOf(id)] = own
 		}
-		applicant := shard.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey}
+		applicant := roster.Applicant{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating, PublicKey: a.PublicKey}
 		if held, ok := in.Held[a.Name]; ok {
 			applicant.Holds, applicant.HeldRating = new(held.Plan()), in.HeldRatings[a.Name]
 		}
@@ -315,11 +317,11 @@ func inParallel[T any](batches map[shard.ID]T, do func(shard.ID, T) error) error
 // explain turns a shard's refusal, which starts with a device's name, into a fault that gives that
 // device's row in the request.
 func (own *shardBatch) explain(err error) error {
-	if !errors.Is(err, shard.ErrRefused) {
+	if !errors.Is(err, roster.ErrRefused) {
 		return err
 	}
-	_, reason, _ := strings.Cut(err.Error(), shard.ErrRefused.Error()+": ")
-	i := slices.IndexFunc(own.applicants, func(a shard.Applicant) bool { return strings.HasPrefix(reason, strconv.Quote(a.Name)) })
+	_, reason, _ := strings.Cut(err.Error(), roster.ErrRefused.Error()+": ")
+	i := slices.IndexFunc(own.applicants, func(a roster.Applicant) bool { return strings.HasPrefix(reason, strconv.Quote(a.Name)) })
 	if i < 0 {
 		return huma.Error409Conflict(err.Error())
 	}

@@ -16,6 +16,7 @@ import (
 	"prearm/api/client"
 	"prearm/device"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/internal/node"
 	"prearm/internal/node/bootstrap"
@@ -277,7 +278,7 @@ func TestAStolenNodesNewsLeavesNoLoanBehind(t *testing.T) {
 				var forged []struct{ Summary shard.Summary }
 				for i, from := range shards {
 					loans := []shard.Loan{forge(from.ID, shards[(i+1)%len(shards)].ID)}
-					summary := shard.Summary{Shard: from.ID, Index: 1 << 40, Assignment: shard.Assignment{Epoch: epoch}, Loans: loans}
+					summary := shard.Summary{Shard: from.ID, Index: 1 << 40, Assignment: directive.Assignment{Epoch: epoch}, Loans: loans}
 					forged = append(forged, struct{ Summary shard.Summary }{summary})
 				}
 

@@ -9,8 +9,8 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/shard"
 )
 
 // A request that changes the roster runs on the fleet group's leader. Its log takes orders
@@ -18,7 +18,7 @@ import (
 // audit log. So a stolen node can do no more than any token that it has.
 var (
 	enrolmentCall  = rpc.LeaderCBOR[relayed[enrolmentRequest], []admitted, *huma.ErrorModel]("api.enrol")
-	suspensionCall = rpc.LeaderJSON[relayed[shard.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
+	suspensionCall = rpc.LeaderJSON[relayed[directive.Suspension], *struct{}, *huma.ErrorModel]("api.suspend")
 )
 
 // A relayed is a request on its way to the leader, with the secret of the caller's token, the turn that it had seen and the change's name.

@@ -14,8 +14,14 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/earnings"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -36,7 +42,7 @@ type benchMonth struct {
 	archive *archive.Archive
 	shards  map[shard.ID]*shard.Shard
 	books   fleet.Month
-	floors  map[shard.ID][]shard.PeriodFloor
+	floors  map[shard.ID][]availability.PeriodFloor
 }
 
 func encoded[A any](ctx context.Context, answer A) (A, error) {
@@ -50,11 +56,11 @@ func (m benchFleet) Month(ctx context.Context, _ settlement.Span) (fleet.Month, 
 	return encoded(ctx, m.books)
 }
 
-func (m benchShards) Availability(ctx context.Context, id shard.ID, _ shard.Query) ([]shard.PeriodFloor, error) {
+func (m benchShards) Availability(ctx context.Context, id shard.ID, _ availability.Query) ([]availability.PeriodFloor, error) {
 	return encoded(ctx, m.floors[id])
 }
 
-func (m benchShards) Offers(ctx context.Context, id shard.ID, q shard.OffersQuery) (shard.Offers, error) {
+func (m benchShards) Offers(ctx context.Context, id shard.ID, q earnings.OffersQuery) (earnings.Offers, error) {
 	r := m.shards[id].BeginOffers(q)
 	if err := m.archive.Shelf(topology.GroupID(id)).Find(r.Minutes(), 0, r.Through, func(d archive.Deposit) error { return r.Add(d.Data) }); err != nil {
 		return r.Offers, err
@@ -64,16 +70,16 @@ func (m benchShards) Offers(ctx context.Context, id shard.ID, q shard.OffersQuer
 
 // addShard gives it homes, and files another offer of each for every hour. To play a month's looks would take hours.
 func (m *benchMonth) addShard(b *testing.B, id shard.ID, homes int, dice *rand.Rand) {
-	s, applicants := shard.New(id), make([]shard.Applicant, homes)
+	s, applicants := shard.New(id), make([]roster.Applicant, homes)
 	for i := range applicants {
 		name := fmt.Sprint("home-", id, "-", i)
-		applicants[i] = shard.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Rating: 8000}
+		applicants[i] = roster.Applicant{ID: checkin.Place(name, []shard.ID{id}), Name: name, Rating: 8000}
 	}
 	s.Apply(benchHours+1, 1, &shard.Entry{
-		Stamp: ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: 1}}, Time: benchStart, Order: &shard.Order{Enroll: applicants},
-		Assignment: shard.Assignment{Revision: 1, Terms: contract.NewTerms(contract.Static, 2*time.Minute, 15*time.Minute), Devices: homes},
+		Stamp: ledger.Stamp{Term: 1, Leader: ledger.Reading{Clock: 1, At: 1}}, Time: benchStart, Order: &directive.Order{Enroll: applicants},
+		Assignment: directive.Assignment{Revision: 1, Terms: contract.NewTerms(contract.Static, 2*time.Minute, 15*time.Minute), Devices: homes},
 	}, true)
-	shelf, x := m.archive.Shelf(topology.GroupID(id)), s.BeginExtract(shard.Query{Through: benchHours + 1, Device: applicants[0].ID})
+	shelf, x := m.archive.Shelf(topology.GroupID(id)), s.BeginExtract(extract.Query{Through: benchHours + 1, Device: applicants[0].ID})
 	era := x.Timeline.Era()
 	for hour := range benchHours {
 		from, total, figures := benchStart.Add(time.Duration(hour)*time.Hour), 0, make([]byte, 0, 2*homes)
@@ -81,15 +87,15 @@ func (m *benchMonth) addShard(b *testing.B, id shard.ID, homes int, dice *rand.R
 			watts := dice.IntN(8000)
 			total, figures = total+watts, append(figures, byte(watts>>8), byte(watts))
 		}
-		data := checkin.Moment{Era: era, Time: from.Add(time.Hour)}.Append(checkin.Moment{Era: era, Time: from}.Append([]byte(shard.OffersMark)))
-		if err := shelf.Put(uint64(hour+1), wire.Bytes(wire.Uint(wire.Uint(wire.Uint(data, 3600), total), 2), figures), []int64{shard.OfferMinute(from)}); err != nil {
+		data := checkin.Moment{Era: era, Time: from.Add(time.Hour)}.Append(checkin.Moment{Era: era, Time: from}.Append([]byte(deposit.OffersMark)))
+		if err := shelf.Put(uint64(hour+1), wire.Bytes(wire.Uint(wire.Uint(wire.Uint(data, 3600), total), 2), figures), []int64{earnings.OfferMinute(from)}); err != nil {
 			b.Fatal(err)
 		}
 		for half := range 2 {
-			floor := shard.PeriodFloor{From: from.Add(time.Duration(half) * shard.Period), WattMillis: int64(homes) * 1000 * shard.Period.Milliseconds()}
+			floor := availability.PeriodFloor{From: from.Add(time.Duration(half) * availability.Period), WattMillis: int64(homes) * 1000 * availability.Period.Milliseconds()}
 			for part := range 16 {
-				at := floor.From.Add(time.Duration(part) * shard.Period / 16)
-				floor.Parts = append(floor.Parts, shard.FloorPart{From: at, To: at.Add(shard.Period / 16), WattMillis: floor.WattMillis / 16, Highest: unit.Watts(homes) * 1010})
+				at := floor.From.Add(time.Duration(part) * availability.Period / 16)
+				floor.Parts = append(floor.Parts, availability.FloorPart{From: at, To: at.Add(availability.Period / 16), WattMillis: floor.WattMillis / 16, Highest: unit.Watts(homes) * 1010})
 			}
 			m.floors[id] = append(m.floors[id], floor)
 		}
@@ -139,7 +145,7 @@ func BenchmarkMoney(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer stored.Close()
-	m, dice, t := &benchMonth{archive: stored, shards: map[shard.ID]*shard.Shard{}, floors: map[shard.ID][]shard.PeriodFloor{}}, rand.New(rand.NewPCG(1, 0)), new(topology.Topology)
+	m, dice, t := &benchMonth{archive: stored, shards: map[shard.ID]*shard.Shard{}, floors: map[shard.ID][]availability.PeriodFloor{}}, rand.New(rand.NewPCG(1, 0)), new(topology.Topology)
 	for i, homes := range []int{50_000, 50_000, 48_000, 36_000, 24_000, 14_000, 10_000, 6000, 2000} {
 		t.Regions = append(t.Regions, topology.Region{Name: fmt.Sprint("region-", i), Devices: homes, Shards: []shard.ID{shard.ID(i + 1)}})
 		m.addShard(b, shard.ID(i+1), homes, dice)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/shard"
 	"prearm/protocol/unit"
 )
 
@@ -23,7 +23,7 @@ func TestAMonthBeginsAtItsOwnYearsMidnight(t *testing.T) {
 		Clocks:      func() mesh.Clocks { return mesh.Clocks{Cluster: unit.FromTime(set.AddDate(5, 0, 0))} },
 	})
 	for start := time.Date(2021, time.January, 1, 0, 0, 0, 0, zone); start.Year() < 2026; start = start.AddDate(0, 1, 0) {
-		if got := s.soFar(shard.MonthOf(start)); !got.From.Time().Equal(start) || !got.To.Time().Equal(start.AddDate(0, 1, 0)) {
+		if got := s.soFar(earnings.MonthOf(start)); !got.From.Time().Equal(start) || !got.To.Time().Equal(start.AddDate(0, 1, 0)) {
 			t.Errorf("%s runs from %v to %v", start.Format("2006-01"), got.From.Time().In(zone), got.To.Time().In(zone))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -30,7 +31,7 @@ func (s *Server) moveDevices(ctx context.Context, in *body[api.Move]) (*struct{}
 	t, devices := s.cfg.FleetConfig().Topology, make(map[shard.ID][]checkin.DeviceID)
 	for _, id := range in.Body.Devices {
 		if _, exists := t.RegionOf(t.ShardOf(id)); !exists {
-			return nil, shard.ErrNotEnrolled
+			return nil, roster.ErrNotEnrolled
 		}
 		devices[t.ShardOf(id)] = append(devices[t.ShardOf(id)], id)
 	}
@@ -72,7 +73,7 @@ const arrivalPoll = 100 * time.Millisecond
 
 // A sighting is a device as the shard that serves it knows it, and that shard's region.
 type sighting struct {
-	shard.Device
+	roster.Device
 	region string
 }
 
@@ -88,7 +89,7 @@ func (s *Server) served(ctx context.Context, ids ...checkin.DeviceID) (map[check
 		err := inParallel(asked, func(id shard.ID, own []checkin.DeviceID) error {
 			region, exists := t.RegionOf(id)
 			if !exists {
-				return shard.ErrNotEnrolled
+				return roster.ErrNotEnrolled
 			}
 			devices, err := s.cfg.Shards.Lookup(ctx, id, own)
 			mu.Lock()

@@ -8,6 +8,8 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -26,12 +28,12 @@ type countingShards struct {
 	asked atomic.Int64
 }
 
-func (c *countingShards) Availability(context.Context, shard.ID, shard.Query) ([]shard.PeriodFloor, error) {
+func (c *countingShards) Availability(context.Context, shard.ID, availability.Query) ([]availability.PeriodFloor, error) {
 	c.asked.Add(1)
 	return nil, nil
 }
 
-func (*countingShards) Holders(context.Context, shard.ID, shard.HeldQuery) (none shard.Holders, _ error) {
+func (*countingShards) Holders(context.Context, shard.ID, earnings.HeldQuery) (none earnings.Holders, _ error) {
 	return none, nil
 }
 

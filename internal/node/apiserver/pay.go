@@ -11,6 +11,8 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/pay"
 	"prearm/internal/core/settlement"
@@ -35,20 +37,20 @@ type MonthPath struct {
 	Month string `path:"month" doc:"Such as 2027-01, in the market's time zone."`
 }
 
-func (p MonthPath) parse() (shard.Month, error) {
+func (p MonthPath) parse() (earnings.Month, error) {
 	t, err := time.Parse("2006-01", p.Month)
 	if err != nil || t.Year() < 2000 {
 		return 0, invalid("%q is no month: write it as 2027-01", p.Month)
 	}
-	return shard.MonthOf(t), nil
+	return earnings.MonthOf(t), nil
 }
 
 // soFar returns what has passed of one of the market's months.
-func (s *Server) soFar(month shard.Month) settlement.Span {
+func (s *Server) soFar(month earnings.Month) settlement.Span {
 	config := s.cfg.FleetConfig()
 	start := config.Months.Start // right only for the year after the zone was set
 	if zone := timetext.Named(config.TimeZone); zone != nil {
-		start = func(m shard.Month) unit.UTC {
+		start = func(m earnings.Month) unit.UTC {
 			return unit.FromTime(time.Date(0, time.January+time.Month(m), 1, 0, 0, 0, 0, zone))
 		}
 	}
@@ -100,9 +102,9 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	return reply(m, nil)
 }
 
-func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]shard.PeriodFloor, error) {
+func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
 	var mu sync.Mutex
-	floors := make(map[shard.ID][]shard.PeriodFloor)
+	floors := make(map[shard.ID][]availability.PeriodFloor)
 	asking, ctx := errgroup.WithContext(ctx)
 	for _, id := range t.Shards() {
 		asking.Go(func() error {
@@ -130,7 +132,7 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	if exists && len(region.Shards) == 0 && in.After == "" {
 		return reply(api.HoldersPage{Homes: []api.Holder{}}, nil)
 	}
-	place, q := uint(0), shard.HeldQuery{}
+	place, q := uint(0), earnings.HeldQuery{}
 	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
 		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())
 	}
@@ -140,7 +142,7 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	}
 	q.Rates, q.Clocks = reckoning.Rates[region.Name], clocks
 	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
-	page := api.HoldersPage{Homes: each(found.Homes, func(h shard.Holder) api.Holder {
+	page := api.HoldersPage{Homes: each(found.Homes, func(h earnings.Holder) api.Holder {
 		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: &h.Payable, Undecided: h.Undecided, Estimated: h.Estimated}
 	})}
 	if found.Next == 0 {
@@ -153,7 +155,7 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 }
 
 // monthOffsets returns a zone's, for the twelve months from now on. Clocks never change at the midnight that begins a month.
-func monthOffsets(zone *time.Location, now time.Time) (offsets shard.MonthOffsets) {
+func monthOffsets(zone *time.Location, now time.Time) (offsets earnings.MonthOffsets) {
 	for i := range time.Month(len(offsets)) {
 		start := time.Date(now.Year(), now.Month()+i, 1, 0, 0, 0, 0, zone)
 		_, seconds := start.Zone()

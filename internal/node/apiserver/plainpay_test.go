@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/pay"
-	"prearm/internal/core/shard"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/node/nodedir"
 	"prearm/internal/sys/depth"
@@ -167,7 +167,7 @@ func (p *payRun) checkHomes(m api.Month, region string) {
 			want += sale.homes[at] * p.payable(sale, region) / max(sale.held[region], 1)
 		}
 		// A look sees each change half an interval early, on average.
-		if math.Abs(paid[h.ID]-want) > 0.02*want+p.swings[at]*shard.HeldInterval.Hours()/2 || want == 0 && paid[h.ID] > 1 {
+		if math.Abs(paid[h.ID]-want) > 0.02*want+p.swings[at]*earnings.HeldInterval.Hours()/2 || want == 0 && paid[h.ID] > 1 {
 			p.Errorf("%s is paid for %.0f Wh in %s, want %.0f", h.Name, paid[h.ID], region, want)
 		}
 	}

@@ -6,13 +6,13 @@ import (
 	"slices"
 
 	"prearm/api"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/shard"
 )
 
 // resave gives all of the reports to each shard that has one of their devices, since they have one signature. It then reads back which are saved.
 func (s *Server) resave(ctx context.Context, in *body[api.Salvaged]) (*body[api.Resaved], error) {
-	config, order := s.cfg.FleetConfig(), shard.Order{Resave: in.Body.Signed}
+	config, order := s.cfg.FleetConfig(), directive.Order{Resave: in.Body.Signed}
 	if !order.Resave.SignedBy(config.Keys.Authority) {
 		return nil, invalid("the authority has not signed these reports: use prearm device resave")
 	}

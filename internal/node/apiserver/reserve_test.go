@@ -15,6 +15,7 @@ import (
 	"prearm/api"
 	"prearm/api/client"
 	"prearm/api/topology"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/unit"
@@ -158,7 +159,7 @@ func TestAvailabilityIsNeverMoreThanTheFloorWas(t *testing.T) {
 
 		halfHours := must(w.Availability(w.ctx, began, time.Now()))
 		over := func(watts unit.Watts, d time.Duration) unit.Watts {
-			return watts * unit.Watts(d.Milliseconds()) / unit.Watts(shard.Period.Milliseconds())
+			return watts * unit.Watts(d.Milliseconds()) / unit.Watts(availability.Period.Milliseconds())
 		}
 		least, most := over(2*share, silent.Sub(armed)+lease-6*time.Second), over((2*share).Percent(105), silent.Sub(began)+lease)
 		if h := halfHours[0]; len(halfHours) != 1 || h.Mean < least || h.Mean > most || h.Lowest != 0 {

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -46,7 +48,7 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 	if err != nil {
 		return err
 	}
-	due := make([]shard.Revoked, len(in.Devices))
+	due := make([]roster.Revoked, len(in.Devices))
 	var vetting errgroup.Group
 	vetting.SetLimit(vetsAtOnce)
 	for i, r := range in.Devices {
@@ -58,7 +60,7 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 	if err := vetting.Wait(); err != nil {
 		return err
 	}
-	if due = slices.DeleteFunc(due, func(r shard.Revoked) bool { return r.Device == 0 }); len(due) == 0 {
+	if due = slices.DeleteFunc(due, func(r roster.Revoked) bool { return r.Device == 0 }); len(due) == 0 {
 		return nil
 	}
 
@@ -67,7 +69,7 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 		verb = "revoked and disowned"
 	}
 	var notes []string
-	byShard := map[shard.ID]shard.Order{}
+	byShard := map[shard.ID]directive.Order{}
 	for _, r := range due {
 		route := config.Topology.Routes.Of(r.Device)
 		present := byShard[route.At]
@@ -93,14 +95,14 @@ func (s *Server) revoke(ctx context.Context, in api.Revocations, since time.Time
 }
 
 // vetRevocation returns what to order, or the zero Revoked if the device is as it should be.
-func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Member, disown bool, since time.Time) (shard.Revoked, error) {
-	due := shard.Revoked{Device: r.Device}
+func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m roster.Member, disown bool, since time.Time) (roster.Revoked, error) {
+	due := roster.Revoked{Device: r.Device}
 	if r.Signature != "" {
 		var signed handshake.Revocation
 		if signed.UnmarshalText([]byte(r.Signature)) != nil || !signed.Valid(s.cfg.FleetConfig().Keys.Authority, r.Device, m.PublicKey) {
 			return due, invalid("the signature is not the authority's revocation of %q: use prearm device revoke", m.Name)
 		}
-		due.Signature = (*shard.Revocation)(&signed)
+		due.Signature = (*roster.Revocation)(&signed)
 	}
 	switch {
 	case m.Revoked == 0 || disown, !since.IsZero() && m.Revoked.Time().Sub(since) > obeyedWithin:
@@ -110,21 +112,21 @@ func (s *Server) vetRevocation(ctx context.Context, r api.Revocation, m shard.Me
 			return due, err
 		}
 	}
-	return shard.Revoked{}, nil
+	return roster.Revoked{}, nil
 }
 
 // onRosters reads some devices from their shards' rosters. It fails if one is on none.
-func (s *Server) onRosters(ctx context.Context, devices []checkin.DeviceID) (map[checkin.DeviceID]shard.Member, error) {
+func (s *Server) onRosters(ctx context.Context, devices []checkin.DeviceID) (map[checkin.DeviceID]roster.Member, error) {
 	t, byShard := s.cfg.FleetConfig().Topology, map[shard.ID][]checkin.DeviceID{}
 	for _, device := range devices {
 		id := t.ShardOf(device)
 		if _, exists := t.RegionOf(id); !exists {
-			return nil, fmt.Errorf("%v: %w", device, shard.ErrNotEnrolled)
+			return nil, fmt.Errorf("%v: %w", device, roster.ErrNotEnrolled)
 		}
 		byShard[id] = append(byShard[id], device)
 	}
 	var mu sync.Mutex
-	all := make(map[checkin.DeviceID]shard.Member, len(devices))
+	all := make(map[checkin.DeviceID]roster.Member, len(devices))
 	return all, inParallel(byShard, func(id shard.ID, own []checkin.DeviceID) error {
 		members, err := s.cfg.Shards.Enrolments(ctx, id, own)
 		mu.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
@@ -32,15 +33,15 @@ type deviceQuery struct {
 
 const cursorFormat = "%d-%d" // a shard, and a position in its roster
 
-func (q *deviceQuery) search() (shard.Search, error) {
-	state, cause := slices.Index(shard.StateNames[:], q.State), slices.Index(shard.CauseNames[:], q.Cause)
+func (q *deviceQuery) search() (roster.Search, error) {
+	state, cause := slices.Index(roster.StateNames[:], q.State), slices.Index(roster.CauseNames[:], q.Cause)
 	switch {
 	case state < 0:
-		return shard.Search{}, invalid("unknown state %q: use one of %s", q.State, strings.Join(shard.StateNames[1:], ", "))
+		return roster.Search{}, invalid("unknown state %q: use one of %s", q.State, strings.Join(roster.StateNames[1:], ", "))
 	case cause < 0:
-		return shard.Search{}, invalid("unknown cause %q: use one of %s", q.Cause, strings.Join(shard.CauseNames[1:], ", "))
+		return roster.Search{}, invalid("unknown cause %q: use one of %s", q.Cause, strings.Join(roster.CauseNames[1:], ", "))
 	}
-	search := shard.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: shard.State(state), Cause: shard.Cause(cause), Unproved: q.Unproved, Customer: q.customer}
+	search := roster.Search{Text: strings.ToLower(strings.TrimSpace(q.Search)), State: roster.State(state), Cause: roster.Cause(cause), Unproved: q.Unproved, Customer: q.customer}
 	if !q.Since.IsZero() {
 		search.Since = unit.FromTime(q.Since)
 	}
@@ -87,7 +88,7 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 			return nil, invalid("after %q: pass the last page's next", in.After)
 		}
 	}
-	found, errs := make([]shard.Found, len(ids)), make([]error, len(ids))
+	found, errs := make([]roster.Found, len(ids)), make([]error, len(ids))
 	counts := countersOf(s.cfg.FleetConfig().Topology.Routes)
 	away := s.matchingGuests(ctx, search, ids, counts)
 	var asking sync.WaitGroup
@@ -133,7 +134,7 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 }
 
 // searchIn returns one shard's part of a search of several.
-func searchIn(search shard.Search, ids []shard.ID, moved, away map[checkin.DeviceID]bool) shard.Search {
+func searchIn(search roster.Search, ids []shard.ID, moved, away map[checkin.DeviceID]bool) roster.Search {
 	if search.Moved = moved; moved == nil || search.Enrolled {
 		return search
 	}
@@ -148,7 +149,7 @@ func searchIn(search shard.Search, ids []shard.ID, moved, away map[checkin.Devic
 
 // matchingGuests returns the moved devices that match a filter where they are, and are to be listed where they were enrolled.
 // Those of a shard that is away are all taken to match, so a page that reaches one fails, and does not pass it over.
-func (s *Server) matchingGuests(ctx context.Context, search shard.Search, ids []shard.ID, counts map[shard.ID]map[checkin.DeviceID]bool) map[checkin.DeviceID]bool {
+func (s *Server) matchingGuests(ctx context.Context, search roster.Search, ids []shard.ID, counts map[shard.ID]map[checkin.DeviceID]bool) map[checkin.DeviceID]bool {
 	if search.Enrolled {
 		return nil
 	}
@@ -179,7 +180,7 @@ func (s *Server) matchingGuests(ctx context.Context, search shard.Search, ids []
 	return guests
 }
 
-// countersOf returns each shard's [shard.Search.Moved]. A device counts in its old region until its move has ended.
+// countersOf returns each shard's [roster.Search.Moved]. A device counts in its old region until its move has ended.
 func countersOf(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
 	counts := make(map[shard.ID]map[checkin.DeviceID]bool)
 	for _, r := range routes {
@@ -195,7 +196,7 @@ func countersOf(routes topology.Routes) map[shard.ID]map[checkin.DeviceID]bool {
 
 // endPage ends a page in the first shard that has more matches than it listed, and returns the cursor there.
 // Matches come and go between counting and listing, and a page that went on would pass over some for good.
-func endPage(ids []shard.ID, found []shard.Found) (next string) {
+func endPage(ids []shard.ID, found []roster.Found) (next string) {
 	ended := false
 	for i := range found {
 		switch f := &found[i]; {
@@ -211,10 +212,10 @@ func endPage(ids []shard.ID, found []shard.Found) (next string) {
 }
 
 // pageOf joins the shards' answers. The page begins in the shard at index first.
-func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
+func (s *Server) pageOf(ids []shard.ID, found []roster.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
 	page := api.DevicePage{Devices: []api.Device{}}
 	page.Next = endPage(ids[first:], found[first:])
-	var tally shard.Tally
+	var tally roster.Tally
 	for i := range found {
 		if errs[i] != nil {
 			page.Unknown++
@@ -242,15 +243,15 @@ func (s *Server) pageOf(ids []shard.ID, found []shard.Found, errs []error, first
 	return page
 }
 
-func (s *Server) describeTally(t *shard.Tally) (states map[string]int, causes []api.CauseTotal) {
+func (s *Server) describeTally(t *roster.Tally) (states map[string]int, causes []api.CauseTotal) {
 	states = make(map[string]int)
 	for state, n := range t.States {
 		if n > 0 {
-			states[shard.StateNames[state]] = n
+			states[roster.StateNames[state]] = n
 		}
 	}
 	for cause, total := range t.Causes {
-		if name := shard.CauseNames[cause]; name != "" && total.Devices > 0 {
+		if name := roster.CauseNames[cause]; name != "" && total.Devices > 0 {
 			causes = append(causes, api.CauseTotal{Cause: name, Words: api.CauseWordsOn(s.side(), name), Devices: total.Devices, Rating: total.Rating})
 		}
 	}

@@ -11,7 +11,9 @@ import (
 	"testing"
 
 	"prearm/api/topology"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -67,8 +69,8 @@ type forgetfulShards struct{ Shards }
 
 func (forgetfulShards) LastKnown(shard.ID) (shard.Summary, bool) { return shard.Summary{}, false }
 
-func (forgetfulShards) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]byte, error) {
-	return shard.NewExtractWriter(q, shard.Extract{Members: []shard.Member{{Applicant: shard.Applicant{ID: mill}}}}).Bytes(), nil
+func (forgetfulShards) Extract(_ context.Context, _ shard.ID, q extract.Query) ([]byte, error) {
+	return extract.NewWriter(q, extract.Extract{Members: []roster.Member{{Applicant: roster.Applicant{ID: mill}}}}).Bytes(), nil
 }
 
 func TestAForgottenNameIsNotServedFromAStatementFromBeforeAnUpgrade(t *testing.T) {

@@ -3,7 +3,7 @@ package apiserver
 import (
 	"testing"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/filing"
 	"prearm/protocol/checkin"
 )
 
@@ -14,7 +14,7 @@ func TestPagesOfStraysListReportsThatShareANumberAndAnEntry(t *testing.T) {
 	for page := (strayPage{More: true}); page.More; page.After = page.Found[0].Key {
 		page = strayPage{After: page.After, Limit: 1}
 		for i, r := range reports {
-			s := stray{Key: strayKeyOf(&shard.Filed{Device: 7, Index: 9, Report: r})}
+			s := stray{Key: strayKeyOf(&filing.Filed{Device: 7, Index: 9, Report: r})}
 			s.Activation.Number = checkin.ReportNumber(i)
 			page.add(s)
 		}

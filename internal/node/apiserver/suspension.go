@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"prearm/api"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
@@ -21,15 +21,15 @@ func (s *Server) suspensionRoutes() {
 	}, s.listSuspects)
 	serve(s, route{role: fleet.Operate, pattern: "PUT /v1/devices/{id}/suspension", id: "suspend-device", summary: "Give a device no share until it is resumed"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return s.suspend(ctx, shard.Suspension{Action: shard.Suspend, Device: in.id()})
+			return s.suspend(ctx, directive.Suspension{Action: directive.Suspend, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/devices/{id}/suspension", id: "resume-device", summary: "Bring a suspended device back"},
 		func(ctx context.Context, in *DevicePath) (*struct{}, error) {
-			return s.suspend(ctx, shard.Suspension{Action: shard.Resume, Device: in.id()})
+			return s.suspend(ctx, directive.Suspension{Action: directive.Resume, Device: in.id()})
 		})
 	serve(s, route{role: fleet.Operate, pattern: "DELETE /v1/suspensions", id: "resume-all", summary: "Bring every suspended device back"},
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return s.suspend(ctx, shard.Suspension{Action: shard.ResumeAll})
+			return s.suspend(ctx, directive.Suspension{Action: directive.ResumeAll})
 		})
 }
 
@@ -61,19 +61,19 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 	return reply(suspects, err)
 }
 
-func (s *Server) suspend(ctx context.Context, order shard.Suspension) (*struct{}, error) {
+func (s *Server) suspend(ctx context.Context, order directive.Suspension) (*struct{}, error) {
 	return onLeader(ctx, s, suspensionCall, s.orderSuspension, order)
 }
 
 // orderSuspension runs on the fleet group's leader.
-func (s *Server) orderSuspension(ctx context.Context, asked shard.Suspension) (*struct{}, error) {
+func (s *Server) orderSuspension(ctx context.Context, asked directive.Suspension) (*struct{}, error) {
 	change := changeID(ctx, asked)
-	if asked.Action != shard.ResumeAll {
-		return nil, s.setSuspended(ctx, change, asked.Device, asked.Action == shard.Suspend)
+	if asked.Action != directive.ResumeAll {
+		return nil, s.setSuspended(ctx, change, asked.Device, asked.Action == directive.Suspend)
 	}
 	x := fleet.Ordering{Note: "resumed every suspended device"}
 	for _, id := range s.cfg.FleetConfig().Topology.Shards() {
-		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: shard.Order{Suspension: shard.Suspension{Action: shard.ResumeAll}}})
+		x.Orders = append(x.Orders, fleet.Order{Shard: id, Order: directive.Order{Suspension: directive.Suspension{Action: directive.ResumeAll}}})
 	}
 	return nil, s.order(ctx, change, x)
 }
@@ -91,16 +91,16 @@ func (s *Server) setSuspended(ctx context.Context, change uint64, id checkin.Dev
 	if d.Revoked != 0 {
 		return invalid("%q was revoked for good; enrol it under a new name", d.Name)
 	}
-	verb, action := "resumed", shard.Resume
+	verb, action := "resumed", directive.Resume
 	if suspend {
 		verb = "suspended"
-		action = shard.Suspend
+		action = directive.Suspend
 	}
 	x := fleet.Ordering{Note: fmt.Sprintf("%s device %q (%v)", verb, d.Name, d.ID)}
 	if d.Breaches != 0 {
 		x.Note += ", after " + strings.Join(d.Breaches.Names(), ", ")
 	}
 	x.AlreadySo = suspend == d.Suspended // it is ordered even so, since an opposite order may be on its way
-	x.Orders = []fleet.Order{{Shard: s.shardOf(id), Seen: progress[s.shardOf(id)].Orders, Order: shard.Order{Suspension: shard.Suspension{Action: action, Device: id}}}}
+	x.Orders = []fleet.Order{{Shard: s.shardOf(id), Seen: progress[s.shardOf(id)].Orders, Order: directive.Order{Suspension: directive.Suspension{Action: action, Device: id}}}}
 	return s.order(ctx, change, x)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/reserve"
 	"prearm/internal/core/shard"
@@ -77,7 +78,7 @@ type recall struct {
 func (r recall) Summary(_ context.Context, id shard.ID, _ time.Duration) (shard.Summary, error) {
 	if id == 1 {
 		loan := shard.Loan{Lender: 1, Borrower: 2, Lent: 600, Recalled: 500, Share: 600}
-		return shard.Summary{Shard: id, Assignment: shard.Assignment{Share: 100}, Loans: []shard.Loan{loan}}, nil
+		return shard.Summary{Shard: id, Assignment: directive.Assignment{Share: 100}, Loans: []shard.Loan{loan}}, nil
 	}
 	r.borrowers.Lender, r.borrowers.Borrower = 1, 2
 	return shard.Summary{Shard: id, Loans: []shard.Loan{r.borrowers}}, nil

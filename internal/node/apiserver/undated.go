@@ -8,6 +8,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/settler"
@@ -41,7 +42,7 @@ func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struc
 		if homes += r.Enrolled; !r.Heard {
 			return nil, fmt.Errorf("shard %d cannot be heard, and dating a recording needs every shard", r.Shard)
 		}
-		if err := s.eachDevice(ctx, r.Shard, func(d shard.Device) { undated.Hear(d.ID, d.Heard) }); err != nil {
+		if err := s.eachDevice(ctx, r.Shard, func(d roster.Device) { undated.Hear(d.ID, d.Heard) }); err != nil {
 			return nil, err
 		}
 	}
@@ -59,8 +60,8 @@ func (s *Server) postUndated(ctx context.Context, in *body[api.Undated]) (*struc
 }
 
 // eachDevice visits the devices that a shard serves.
-func (s *Server) eachDevice(ctx context.Context, id shard.ID, visit func(shard.Device)) error {
-	for q := (shard.Search{Limit: shardserver.MaxPage, Moved: countersOf(s.cfg.FleetConfig().Topology.Routes)[id]}); ; {
+func (s *Server) eachDevice(ctx context.Context, id shard.ID, visit func(roster.Device)) error {
+	for q := (roster.Search{Limit: shardserver.MaxPage, Moved: countersOf(s.cfg.FleetConfig().Topology.Routes)[id]}); ; {
 		found, err := s.cfg.Shards.Search(ctx, id, q)
 		for _, d := range found.Devices {
 			visit(d)

@@ -12,9 +12,9 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/armed"
+	"prearm/internal/core/availability"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 )
 
 const (
@@ -40,8 +40,8 @@ func (s *Server) recordEnded(ctx context.Context) error {
 	if now.Cluster == 0 {
 		return nil
 	}
-	running := shard.PeriodOf(cmp.Or(now.Meter, now.Cluster))
-	_, err := s.recordAvailability(ctx, topology.Fleet, settlement.Span{From: running.Add(-2 * shard.Period), To: running - 1})
+	running := availability.PeriodOf(cmp.Or(now.Meter, now.Cluster))
+	_, err := s.recordAvailability(ctx, topology.Fleet, settlement.Span{From: running.Add(-2 * availability.Period), To: running - 1})
 	return err
 }
 
@@ -66,9 +66,9 @@ func (s *Server) recordAvailability(ctx context.Context, _ topology.GroupID, spa
 		return nil, err
 	}
 	err = s.read(ctx, func(state *fleet.State) {
-		first := shard.PeriodOf(state.Began())
+		first := availability.PeriodOf(state.Began())
 		for i, p := range state.Periods(span) {
-			trusted := state.Meter.Trusted(settlement.Span{From: p.From, To: p.From.Add(shard.Period) - 1})
+			trusted := state.Meter.Trusted(settlement.Span{From: p.From, To: p.From.Add(availability.Period) - 1})
 			periods = append(periods, fleet.HalfHour{Period: p, Armed: state.Availability.Record.Answer(figures[i]), Unfounded: p.From < first, Trusted: trusted})
 		}
 	})
@@ -96,14 +96,14 @@ func (s *Server) gatherFloors(ctx context.Context, span settlement.Span) (_ []ar
 		if err != nil {
 			return nil, 0, err
 		} else if q.SameSales(asked) {
-			return shard.SumFloors(asked.Query, asked.Marks, floors), additions, nil
+			return availability.SumFloors(asked.Query, asked.Marks, floors), additions, nil
 		}
 	}
 }
 
-func (s *Server) askFloors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) ([]shard.PeriodFloor, error) {
+func (s *Server) askFloors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) ([]availability.PeriodFloor, error) {
 	ids := t.Shards()
-	floors := make([][]shard.PeriodFloor, len(ids))
+	floors := make([][]availability.PeriodFloor, len(ids))
 	asking, ctx := errgroup.WithContext(ctx)
 	for i, id := range ids {
 		asking.Go(func() (err error) {

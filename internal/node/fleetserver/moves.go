@@ -7,6 +7,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/moves"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -46,7 +47,7 @@ func (s *Server) sight(ctx context.Context, routes []topology.Route) fleet.Sight
 			answers := s.sightIn(ctx, id, devices)
 			mu.Lock()
 			defer mu.Unlock()
-			seen[id] = make(map[checkin.DeviceID]shard.Whereabouts, len(answers))
+			seen[id] = make(map[checkin.DeviceID]moves.Whereabouts, len(answers))
 			for i, answer := range answers {
 				seen[id][devices[i]] = answer
 			}
@@ -61,7 +62,7 @@ const slowPage = 300 * time.Millisecond
 
 // sightIn returns the whereabouts of as many of the first devices as the link carries quickly. The step's orders have
 // those parcels and no others, so they too are as small as the link needs.
-func (s *Server) sightIn(ctx context.Context, id shard.ID, devices []checkin.DeviceID) (answers []shard.Whereabouts) {
+func (s *Server) sightIn(ctx context.Context, id shard.ID, devices []checkin.DeviceID) (answers []moves.Whereabouts) {
 	var first time.Duration
 	for size := fleet.LeastSighted; len(answers) < len(devices); size *= 4 {
 		asked, began := devices[len(answers):min(len(answers)+size, len(devices))], time.Now()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/moves"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -18,13 +19,13 @@ type farShards struct {
 	bitsPerSecond int
 }
 
-func (f farShards) Whereabouts(ctx context.Context, _ shard.ID, devices []checkin.DeviceID) ([]shard.Whereabouts, error) {
+func (f farShards) Whereabouts(ctx context.Context, _ shard.ID, devices []checkin.DeviceID) ([]moves.Whereabouts, error) {
 	const parcelBits = 8 * 640
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(f.delay + time.Duration(len(devices)*parcelBits)*time.Second/time.Duration(f.bitsPerSecond)):
-		return make([]shard.Whereabouts, len(devices)), nil
+		return make([]moves.Whereabouts, len(devices)), nil
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/handshake"
 )
@@ -61,7 +62,7 @@ func (s *Server) reclaimShard(ctx context.Context, region string, id shard.ID) e
 
 // reclaimOf claims again what some of a shard's members have. A name is claimed by the region whose shard its id names.
 // A key is claimed wherever it is found: a home that was enrolled by a forgotten route is in no other roster.
-func reclaimOf(region string, id shard.ID, members []shard.Member) *fleet.Reclaim {
+func reclaimOf(region string, id shard.ID, members []roster.Member) *fleet.Reclaim {
 	var names fleet.NameKeys
 	var owners []fleet.KeyOwner
 	for _, m := range members {

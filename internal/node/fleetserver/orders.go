@@ -14,6 +14,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
@@ -101,13 +102,13 @@ func (s *Server) deliverOrders(ctx context.Context) {
 
 // deliverNext gives a shard its next orders, and logs the receipt. After a failure it waits a moment.
 func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
-	var orders []shard.Order
+	var orders []directive.Order
 	var replay *annals.Replay
 	var unfiled bool
 	err := s.read(ctx, func(state *fleet.State) {
 		orders, replay, unfiled = state.NextOrders(id), state.Replay(id), state.Annals.Unfiled != nil
 	})
-	var last shard.Place
+	var last directive.Place
 	switch {
 	case unfiled: // they are of format 3, and a receipt for nothing files them
 	case replay != nil:
@@ -124,19 +125,19 @@ func (s *Server) deliverNext(ctx context.Context, id shard.ID) {
 }
 
 // replay gives a shard each order that it has lost, and then the one that ends its replay.
-func (s *Server) replay(ctx context.Context, r *annals.Replay, end shard.Order) error {
+func (s *Server) replay(ctx context.Context, r *annals.Replay, end directive.Order) error {
 	summary, err := s.cfg.Shards.Summary(ctx, r.Shard, shardTimeout)
 	if err != nil {
 		return err
 	}
-	give := func(o shard.Order) error {
-		if _, err := s.deliver(ctx, r.Shard, []shard.Order{o}); !errors.Is(err, shard.ErrSuperseded) {
+	give := func(o directive.Order) error {
+		if _, err := s.deliver(ctx, r.Shard, []directive.Order{o}); !errors.Is(err, shard.ErrSuperseded) {
 			return err
 		}
 		return nil // an earlier leader has got further
 	}
 	r.First = s.firstFiled
-	err = r.After(summary.LastOrder, func(o shard.Order) error {
+	err = r.After(summary.LastOrder, func(o directive.Order) error {
 		o.Repeats, o.Place.Epoch, o.Place.LastTheft = o.Place, end.Place.Epoch, end.Place.LastTheft
 		return give(o)
 	})
@@ -160,7 +161,7 @@ func (s *Server) firstFiled(from, to int64) (first []byte, _ error) {
 
 // deliver gives a shard orders in turn, for as long as a receipt may wait, and returns the place of the last.
 // An earlier leader may have got further. Only the shard's taking of a later order then shows that it has obeyed those before.
-func (s *Server) deliver(ctx context.Context, id shard.ID, orders []shard.Order) (last shard.Place, err error) {
+func (s *Server) deliver(ctx context.Context, id shard.ID, orders []directive.Order) (last directive.Place, err error) {
 	began := time.Now()
 	for _, order := range orders {
 		brief, cancel := context.WithTimeout(ctx, rosterTimeout)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/roster"
 	"prearm/internal/sys/prefetch"
 	"prearm/protocol/checkin"
 	"prearm/protocol/seal"
@@ -31,7 +31,7 @@ const unknown = -1
 type deviceCache struct {
 	// positions is keyed by id XOR salt, so that whoever steals a node's secret
 	// cannot make up ids that collide in it.
-	positions shard.Positions
+	positions roster.Positions
 	salt      checkin.DeviceID
 	// blocks hold the entries. They never move, so adding many devices at once copies nothing.
 	blocks []*[blockSize]cachedDevice

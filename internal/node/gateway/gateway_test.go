@@ -16,7 +16,9 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/balance"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
 	"prearm/internal/node/gateway"
@@ -62,8 +64,8 @@ func withGateway(t *testing.T, test func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &bench{t: t, in: make(chan udp.Packet, 100), out: make(chan udp.Packet, 100), closed: make(chan struct{}), shard: shard.New(1)}
 		p.apply(shard.Entry{
-			Assignment: shard.Assignment{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
-			Order:      &shard.Order{Enroll: []shard.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}}},
+			Assignment: directive.Assignment{Revision: 1, Share: 1000, Terms: contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second}},
+			Order:      &directive.Order{Enroll: []roster.Applicant{{ID: home, Name: "home", Rating: 5000, PublicKey: ownKey.Public()}}},
 		})
 		p.hold(cluster.Secret)
 		layout := topology.Topology{Regions: []topology.Region{{Shards: []shard.ID{1}, Devices: 1}}, Groups: make([]topology.Seats, 2)}
@@ -98,11 +100,11 @@ func (p *bench) hold(secrets ...seal.Secret) {
 	p.with(func() { p.keys = &gateway.Keys{Secrets: secrets, Directory: cluster.Directory, Signer: cluster.Signer} })
 }
 
-func (p *bench) Admissions(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []shard.Admission, _ error) {
+func (p *bench) Admissions(_ context.Context, _ shard.ID, devices []checkin.DeviceID) (keys []roster.Admission, _ error) {
 	time.Sleep(time.Duration(p.lookUp.Load()))
 	p.with(func() {
 		for _, id := range devices {
-			keys = append(keys, p.shard.Admission(id))
+			keys = append(keys, p.shard.Roster().Admission(id))
 		}
 	})
 	return keys, nil

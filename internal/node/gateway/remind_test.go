@@ -5,18 +5,20 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/reminder"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
 
 // enrolMore adds homes to the shard.
 func (p *bench) enrolMore(count int) (ids []checkin.DeviceID) {
-	var order shard.Order
+	var order directive.Order
 	for i := range count {
 		name := fmt.Sprint("home-", i)
 		ids = append(ids, checkin.Place(name, []shard.ID{1}))
-		order.Enroll = append(order.Enroll, shard.Applicant{ID: ids[i], Name: name, Rating: 5000, PublicKey: ownKey.Public()})
+		order.Enroll = append(order.Enroll, roster.Applicant{ID: ids[i], Name: name, Rating: 5000, PublicKey: ownKey.Public()})
 	}
 	p.with(func() { p.apply(shard.Entry{Order: &order}) })
 	return ids

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/warrant"
@@ -14,7 +15,7 @@ func TestAResendGetsItsPlanThoughTheWarrantDoesNotFit(t *testing.T) {
 	withGateway(t, func(p *bench) {
 		p.with(func() {
 			a := p.shard.Assignment()
-			a.Revision, a.Widening = 2, shard.Widening{Signed: warrant.Signed(strings.Repeat("w", 100)), Issued: 1}
+			a.Revision, a.Widening = 2, directive.Widening{Signed: warrant.Signed(strings.Repeat("w", 100)), Issued: 1}
 			p.apply(shard.Entry{Assignment: a})
 		})
 		r := sealed(home, checkin.Request{Number: 1, Offer: 900, Telemetry: checkin.Telemetry{Given: true}})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/handshake"
@@ -85,13 +86,13 @@ func (n *Notary) open(sent shard.Batch) *docket {
 }
 
 // check gives each claim its verdict, and returns those that are genuine.
-func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine shard.Marks, _ error) {
+func (n *Notary) check(ctx context.Context, id shard.ID, d *docket) (genuine proof.Marks, _ error) {
 	var keys *table
 	err := n.cfg.Read(ctx, id, func(state *shard.Shard) {
 		keys = n.pairs.tableOf(id, state)
 		for i := range d.claims {
 			c := &d.claims[i]
-			c.position, c.public = state.Claimant(c.device)
+			c.position, c.public = state.Roster().Claimant(c.device)
 		}
 	})
 	if err != nil {

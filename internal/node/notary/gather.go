@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/wire"
 )
@@ -27,20 +28,20 @@ const (
 type Case struct {
 	CheckIns  shard.Batch
 	Directory []byte
-	Vouchers  []shard.Voucher
+	Vouchers  []proof.Voucher
 }
 
 // Prove makes the case for a batch, for as long as this node leads its shard. It reuses the batch's memory.
 // A request that gets too few vouchers is served without its reports, so its device keeps them and sends them again.
 func (n *Notary) Prove(ctx context.Context, id shard.ID, sent shard.Batch, leading func() bool) (Case, error) {
-	g := gathering{Notary: n, id: id, docket: n.open(sent), leading: leading, tally: shard.VoucherTally{Verify: n.Verify}}
+	g := gathering{Notary: n, id: id, docket: n.open(sent), leading: leading, tally: proof.Tally{Verify: n.Verify}}
 	defer dockets.Put(g.docket)
 	if err := n.cfg.Read(ctx, id, func(state *shard.Shard) { g.tally.Signers = state.Signers() }); err != nil {
 		return Case{}, err
 	}
 	var c Case
 	if d := n.cfg.Directory(); d != nil && d.Serial > g.tally.Signers.Serial {
-		c.Directory, g.tally.Signers = d.Signed, shard.SignersOf(d)
+		c.Directory, g.tally.Signers = d.Signed, proof.SignersOf(d)
 	}
 	if len(g.docket.claims) > 0 {
 		if err := g.gather(ctx); err != nil {
@@ -57,11 +58,11 @@ type gathering struct {
 	id      shard.ID
 	docket  *docket
 	leading func() bool
-	tally   shard.VoucherTally
+	tally   proof.Tally
 
 	seats           []topology.NodeID // the others, in the order in which to ask them
 	asked, answered int
-	answers         chan shard.Voucher
+	answers         chan proof.Voucher
 	// disputed says that a seat has left out a claim, so that later questions have signatures too. Each seat may get one of those.
 	disputed bool
 }
@@ -71,7 +72,7 @@ func (g *gathering) gather(ctx context.Context) error {
 	asking, stop := context.WithTimeout(ctx, gatheringTime+g.slack())
 	defer stop()
 	g.seats = g.otherSeats(g.id)
-	g.answers = make(chan shard.Voucher, 2*len(g.seats))
+	g.answers = make(chan proof.Voucher, 2*len(g.seats))
 	g.askNext(asking)
 
 	began := time.Now()
@@ -125,7 +126,7 @@ func (g *gathering) unproved() (claims []*claim) {
 
 // count takes a seat's answer, and reports whether no more are needed. A device can make a good tag for one seat and a bad one
 // for another. So where two differ the signature decides, and no device can make its shard wait for a seat that is down (promise 8).
-func (g *gathering) count(ctx context.Context, v shard.Voucher) bool {
+func (g *gathering) count(ctx context.Context, v proof.Voucher) bool {
 	g.answered++
 	if g.tally.Add(v) {
 		if !g.disputed && len(g.unproved()) > 0 {
@@ -153,7 +154,7 @@ func (g *gathering) askNext(ctx context.Context) {
 	question := g.question(seat)
 	go func() {
 		answer, _ := g.cfg.Mesh.Call(ctx, seat, methodVouch, question)
-		v := shard.ReadVoucher(new(wire.NewReader(answer)))
+		v := proof.ReadVoucher(new(wire.NewReader(answer)))
 		v.Node = uint16(seat)
 		g.answers <- v
 	}()

@@ -84,7 +84,7 @@ func (p *pairs) tableOf(id shard.ID, state *shard.Shard) *table {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.keys = append(t.keys, make([]handshake.PairKey, state.Members()-len(t.keys))...)
+	t.keys = append(t.keys, make([]handshake.PairKey, state.Roster().Len()-len(t.keys))...)
 	return t
 }
 
@@ -233,9 +233,9 @@ func (p *pairer) load(ctx context.Context, id shard.ID) (t *table) {
 	var first int
 	var members []checkin.PublicKey
 	_ = p.cfg.Read(ctx, id, func(state *shard.Shard) {
-		if t = p.pairs.tableOf(id, state); t.sought < state.Members() {
-			first, t.sought = t.sought-t.sought%pageKeys, state.Members()
-			members = state.EnrolledKeys(first, t.sought)
+		if t = p.pairs.tableOf(id, state); t.sought < state.Roster().Len() {
+			first, t.sought = t.sought-t.sought%pageKeys, state.Roster().Len()
+			members = state.Roster().EnrolledKeys(first, t.sought)
 		}
 	})
 	if members != nil {
@@ -300,9 +300,9 @@ func (p *pairer) readPage(ctx context.Context, id shard.ID, t *table, first int)
 		}
 		lacking, unsaved := t.lacking(first)
 		page.due = slices.DeleteFunc(lacking, func(position int) bool { return enrolling && !state.HasCheckedIn(position) })
-		page.putOff, page.full = len(page.due) < len(lacking), first+pageKeys <= state.Members()
+		page.putOff, page.full = len(page.due) < len(lacking), first+pageKeys <= state.Roster().Len()
 		if unsaved || len(page.due) > 0 {
-			page.members = state.EnrolledKeys(first, pageKeys)
+			page.members = state.Roster().EnrolledKeys(first, pageKeys)
 		}
 	})
 	return page

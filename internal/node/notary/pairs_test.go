@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"prearm/internal/core/directive"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -37,10 +39,10 @@ func TestHomesArePairedDuringTheirEnrolmentOnlyOnIdleCoresAndInCalm(t *testing.T
 				n.pairs.init(handshake.SigningKey{1})
 				go n.Pair(t.Context())
 				for i := range uint64(homes) {
-					a := shard.Applicant{Name: fmt.Sprint("home-", i), Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: handshake.NewDeviceKey().Public()}
+					a := roster.Applicant{Name: fmt.Sprint("home-", i), Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: handshake.NewDeviceKey().Public()}
 					a.ID = checkin.Place(a.Name, []shard.ID{1})
 					_ = n.cfg.Read(t.Context(), 1, func(s *shard.Shard) {
-						s.Apply(i+1, 0, &shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{a}}}, false)
+						s.Apply(i+1, 0, &shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{a}}}, false)
 					})
 					n.NoteRoster(1, true)
 					time.Sleep(leastLull / 2)

@@ -6,6 +6,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/packing"
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/wire"
@@ -48,7 +49,7 @@ func (n *Notary) serveVouch(ctx context.Context, _ topology.NodeID, question []b
 	if err != nil {
 		return nil, err
 	}
-	return shard.AppendVoucher(nil, n.vouch(d.batch.Hash(id), genuine)), nil
+	return proof.AppendVoucher(nil, n.vouch(d.batch.Hash(id), genuine)), nil
 }
 
 // readEvidence makes a claim of each request that has any. The leader may be a thief, so a signed request counts only for the body that it has.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"prearm/internal/core/shard"
+	"prearm/internal/core/proof"
 	"prearm/protocol/checkin"
 )
 
@@ -35,13 +35,13 @@ type signer struct {
 
 // A sheet is the findings that share one signature.
 type sheet struct {
-	voucher shard.Voucher
+	voucher proof.Voucher
 	entered atomic.Int32
 	signed  chan struct{}
 }
 
 // vouch returns this node's voucher for some requests of a batch.
-func (n *Notary) vouch(batch shard.BatchHash, genuine shard.Marks) shard.Voucher {
+func (n *Notary) vouch(batch proof.BatchHash, genuine proof.Marks) proof.Voucher {
 	s := &n.signer
 	sheet, first := s.enter(batch.Finding(genuine))
 	if first {
@@ -62,7 +62,7 @@ func (s *signer) enter(finding []byte) (_ *sheet, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if first = s.open == nil || s.open.entered.Load() == maxShared; first {
-		s.open = &sheet{voucher: shard.Voucher{Node: s.node}, signed: make(chan struct{})}
+		s.open = &sheet{voucher: proof.Voucher{Node: s.node}, signed: make(chan struct{})}
 	}
 	s.open.voucher.Findings = append(s.open.voucher.Findings, finding...)
 	s.open.entered.Add(1)
@@ -84,8 +84,8 @@ func (s *signer) close(sheet *sheet) {
 	}
 }
 
-// Verify is a [shard.Verifier] for all of the node's shards.
-func (n *Notary) Verify(v *shard.Voucher, key checkin.PublicKey) bool {
+// Verify is a [proof.Verifier] for all of the node's shards.
+func (n *Notary) Verify(v *proof.Voucher, key checkin.PublicKey) bool {
 	return n.verdicts.of(v, key, func() bool { return v.SignedBy(key) })
 }
 
@@ -95,7 +95,7 @@ type verdicts struct {
 	known map[[sha256.Size]byte]func() bool
 }
 
-func (vs *verdicts) of(v *shard.Voucher, key checkin.PublicKey, check func() bool) bool {
+func (vs *verdicts) of(v *proof.Voucher, key checkin.PublicKey, check func() bool) bool {
 	question := sha256.Sum256(slices.Concat(key[:], v.Signature[:], v.Findings))
 	vs.mu.Lock()
 	verdict := vs.known[question]

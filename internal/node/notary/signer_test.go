@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/directory"
 	"prearm/protocol/handshake"
@@ -15,17 +16,17 @@ func TestARoundsEntriesShareASignatureThatIsGoodForNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key, n := handshake.SigningKey{1}, new(Notary)
 		n.signer.node, n.signer.key = 1, key.Private()
-		vouchers := make([]shard.Voucher, maxShared+8)
+		vouchers := make([]proof.Voucher, maxShared+8)
 		var round sync.WaitGroup
 		for i := range vouchers {
-			round.Go(func() { vouchers[i] = n.vouch(shard.Batch{}.Hash(shard.ID(i)), shard.Marks{1}) })
+			round.Go(func() { vouchers[i] = n.vouch(shard.Batch{}.Hash(shard.ID(i)), proof.Marks{1}) })
 			time.Sleep(lull / 9)
 		}
 		round.Wait()
 
-		signers := shard.SignersOf(&directory.Directory{Nodes: []directory.Node{{ID: 1, Key: key.Public()}, {ID: 2, Key: handshake.SigningKey{2}.Public()}}})
-		counts := func(v shard.Voucher, id int) bool {
-			tally := shard.VoucherTally{Signers: signers, Batch: shard.Batch{}.Hash(shard.ID(id)), Verify: n.Verify}
+		signers := proof.SignersOf(&directory.Directory{Nodes: []directory.Node{{ID: 1, Key: key.Public()}, {ID: 2, Key: handshake.SigningKey{2}.Public()}}})
+		counts := func(v proof.Voucher, id int) bool {
+			tally := proof.Tally{Signers: signers, Batch: shard.Batch{}.Hash(shard.ID(id)), Verify: n.Verify}
 			return tally.Add(v)
 		}
 		signatures := map[[64]byte]bool{}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 )
@@ -28,11 +30,11 @@ const (
 // ErrUndated is returned if months of reports may all be of the time that was asked for.
 var ErrUndated = errors.New("no meter read the nodes' clocks while they were made")
 
-// Bundles visits the reports that a query asks for, a few dozen homes at a time: see [shard.Pile]. Nearly always the shard is read
+// Bundles visits the reports that a query asks for, a few dozen homes at a time: see [extract.Pile]. Nearly always the shard is read
 // once. If its reports do not fit, it is read again for each slice of its homes, so that memory does not grow with what is stored.
 // visit may change q.NoParts for the later slices, and must not keep the reports.
-func (s *Settler) Bundles(ctx context.Context, id shard.ID, q *shard.Query, visit func(*shard.Extract)) error {
-	pile, eras := shard.NewPile(*q, s.room()), otherEras{}
+func (s *Settler) Bundles(ctx context.Context, id shard.ID, q *extract.Query, visit func(*extract.Extract)) error {
+	pile, eras := extract.NewPile(*q, s.room()), otherEras{}
 	for asked := *q; ; asked.Through, asked.NoMembers, asked.NoParts = pile.Through(), true, q.NoParts {
 		if err := s.fillPile(ctx, id, asked, pile); err != nil {
 			return err
@@ -43,7 +45,7 @@ func (s *Settler) Bundles(ctx context.Context, id shard.ID, q *shard.Query, visi
 				return err
 			}
 		}
-		err := pile.Empty(func(x *shard.Extract) (err error) {
+		err := pile.Empty(func(x *extract.Extract) (err error) {
 			if x.Shard = id; !q.Movers { // whose parts and withdrawals may be of reports in other shards
 				x.JoinParts()
 			}
@@ -61,7 +63,7 @@ func (s *Settler) Bundles(ctx context.Context, id shard.ID, q *shard.Query, visi
 func (s *Settler) room() int { return cmp.Or(s.sliceBytes, sliceBytes) }
 
 // fillPile reads a page at a time, so that no call grows with what is stored.
-func (s *Settler) fillPile(ctx context.Context, id shard.ID, q shard.Query, pile *shard.Pile) error {
+func (s *Settler) fillPile(ctx context.Context, id shard.ID, q extract.Query, pile *extract.Pile) error {
 	for {
 		page, err := s.encodedPage(ctx, id, q)
 		if err != nil {
@@ -89,13 +91,13 @@ func (s *Settler) refuseUndated(ctx context.Context, id shard.ID, through uint64
 }
 
 // roster returns a shard's members as of a log entry, in order of enrolment.
-func (s *Settler) roster(ctx context.Context, id shard.ID, through uint64) ([]shard.Member, error) {
-	x, err := s.ExtractPage(ctx, id, shard.Query{Through: through, After: through})
+func (s *Settler) roster(ctx context.Context, id shard.ID, through uint64) ([]roster.Member, error) {
+	x, err := s.ExtractPage(ctx, id, extract.Query{Through: through, After: through})
 	return x.Members, err
 }
 
 // eachPage visits the pages of the answer to a query, as they were saved.
-func (s *Settler) eachPage(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+func (s *Settler) eachPage(ctx context.Context, id shard.ID, q extract.Query, visit func(*extract.Extract)) error {
 	for {
 		page, err := s.ExtractPage(ctx, id, q)
 		if err != nil {
@@ -109,12 +111,12 @@ func (s *Settler) eachPage(ctx context.Context, id shard.ID, q shard.Query, visi
 }
 
 // ExtractPage reads one page of a shard's reports.
-func (s *Settler) ExtractPage(ctx context.Context, id shard.ID, q shard.Query) (shard.Extract, error) {
+func (s *Settler) ExtractPage(ctx context.Context, id shard.ID, q extract.Query) (extract.Extract, error) {
 	page, err := s.encodedPage(ctx, id, q)
 	if err != nil {
-		return shard.Extract{}, err
+		return extract.Extract{}, err
 	}
-	x, err := shard.DecodeExtract(page)
+	x, err := extract.DecodeExtract(page)
 	if x.Shard = id; err != nil {
 		return x, unread(id, err)
 	}
@@ -122,7 +124,7 @@ func (s *Settler) ExtractPage(ctx context.Context, id shard.ID, q shard.Query) (
 	return x, err
 }
 
-func (s *Settler) encodedPage(ctx context.Context, id shard.ID, q shard.Query) ([]byte, error) {
+func (s *Settler) encodedPage(ctx context.Context, id shard.ID, q extract.Query) ([]byte, error) {
 	ctx, cancel := s.GiveWay(ctx)
 	defer cancel()
 	page, err := s.Shards.Extract(ctx, id, q)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -26,7 +28,7 @@ const (
 	floodingHome checkin.DeviceID = 1 << 40
 )
 
-func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]byte, error) {
+func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q extract.Query) ([]byte, error) {
 	report := checkin.Report{Number: 1, Crossing: floodTime, Duration: time.Minute}
 	for i := range 64 {
 		report.Power = append(report.Power, checkin.Breakpoint{After: time.Duration(i) * time.Second / 2, Watts: unit.Watts(i % 2 * 5000)})
@@ -35,9 +37,9 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]
 	for range 1000 {
 		flood = report.Append(wire.Fixed(flood, floodingHome))
 	}
-	w := shard.NewExtractWriter(q, shard.Extract{Through: f.deposits})
+	w := extract.NewWriter(q, extract.Extract{Through: f.deposits})
 	for index := q.After + 1; index <= f.deposits; index++ {
-		if err := w.Add(index, report.Append(wire.Fixed(flood, index))); errors.Is(err, shard.ErrPageFull) {
+		if err := w.Add(index, report.Append(wire.Fixed(flood, index))); errors.Is(err, deposit.ErrPageFull) {
 			break
 		}
 	}
@@ -48,8 +50,8 @@ func (f *floodedShard) Extract(_ context.Context, _ shard.ID, q shard.Query) ([]
 func TestAFloodedShardIsReadInPagesAndLittleOfItKept(t *testing.T) {
 	flooded := &floodedShard{deposits: 100}
 	s := &Settler{Shards: flooded, FleetConfig: func() *fleet.Config { return &fleet.Config{} }}
-	var x shard.Extract
-	if err := s.Bundles(t.Context(), 1, &shard.Query{From: floodTime, To: floodTime}, x.Gather); err != nil {
+	var x extract.Extract
+	if err := s.Bundles(t.Context(), 1, &extract.Query{From: floodTime, To: floodTime}, x.Gather); err != nil {
 		t.Fatal(err)
 	}
 	reports := map[checkin.DeviceID]int{}

@@ -3,6 +3,7 @@ package settler
 import (
 	"context"
 
+	"prearm/internal/core/extract"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -22,7 +23,7 @@ func (s *Settler) Forgotten(ctx context.Context) settlement.Forgotten {
 				continue
 			}
 			if _, exists := t.RegionOf(id); exists {
-				x, err := s.ExtractPage(ctx, id, shard.Query{After: timelineQuery.After, Movers: r.movers})
+				x, err := s.ExtractPage(ctx, id, extract.Query{After: timelineQuery.After, Movers: r.movers})
 				if err != nil {
 					return false, err
 				}

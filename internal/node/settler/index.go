@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -20,7 +22,7 @@ const day = 24 * time.Hour
 
 // history returns the query for some doubted homes' reports, and the events among which to place them. Those take in a span,
 // and go back from it as far as the doubts do, or as one [settlement.Surroundings] can.
-func (s *Settler) history(ctx context.Context, doubts *settlement.Doubts, span settlement.Span) (shard.Query, settlement.Surroundings, error) {
+func (s *Settler) history(ctx context.Context, doubts *settlement.Doubts, span settlement.Span) (extract.Query, settlement.Surroundings, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	whole := withContext(doubts.Span.Hull(span))
@@ -31,7 +33,7 @@ func (s *Settler) history(ctx context.Context, doubts *settlement.Doubts, span s
 			continue
 		}
 		whole = withContext(span).Hull(settlement.Span{From: max(whole.From, around.Horizon.From), To: min(whole.To, around.Horizon.To)})
-		return shard.Query{From: whole.From, To: whole.To, Homes: doubts.Homes(), NoMembers: true, NoParts: true, Clocks: around.Clocks}, around, err
+		return extract.Query{From: whole.From, To: whole.To, Homes: doubts.Homes(), NoMembers: true, NoParts: true, Clocks: around.Clocks}, around, err
 	}
 }
 
@@ -53,7 +55,7 @@ func (s *Settler) findings(ctx context.Context, r *settlement.Revision, p *porti
 	others := slices.DeleteFunc(slices.Clone(around.Offsets), func(o settlement.Offset) bool { return o.Event == r.Event.ID })
 	if r.IsJoint(p.Cut.Shard) {
 		around.Offsets = others.For(p.Cut.Shard, s.FleetConfig().Topology.Routes.Partners(p.Cut.Shard)).UpdatedBy(p.Offsets)
-		movers, err := s.readMovers(ctx, r, p.Cut.Shard, func(_ *settlement.Revision, cut settlement.Cut) shard.Query {
+		movers, err := s.readMovers(ctx, r, p.Cut.Shard, func(_ *settlement.Revision, cut settlement.Cut) extract.Query {
 			joint := q
 			joint.Through, joint.Expired, joint.NoMembers = cut.Through, cut.Expired, false
 			return joint
@@ -66,7 +68,7 @@ func (s *Settler) findings(ctx context.Context, r *settlement.Revision, p *porti
 		}
 	}
 	q.Through, q.Expired, around.Offsets = p.Cut.Through, p.Cut.Expired, others.For(p.Cut.Shard, nil).UpdatedBy(p.Offsets)
-	if err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) { lookup.Add(around, x) }); errors.Is(err, ErrUndated) {
+	if err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *extract.Extract) { lookup.Add(around, x) }); errors.Is(err, ErrUndated) {
 		err = nil // no clock dates that history, so it can add nothing
 	}
 	return lookup.Findings(), err
@@ -76,10 +78,10 @@ func (s *Settler) findings(ctx context.Context, r *settlement.Revision, p *porti
 type Placed struct {
 	*settlement.Placement
 	// Beside are the home's reports that it was placed with, from the extract In.
-	Beside []*shard.Filed
-	In     *shard.Extract
+	Beside []*filing.Filed
+	In     *extract.Extract
 	// SavedIn is [settlement.Placer.SavedIn].
-	SavedIn func(*shard.Filed) shard.ID
+	SavedIn func(*filing.Filed) shard.ID
 }
 
 // A savedReport names one copy of a report.
@@ -88,16 +90,16 @@ type savedReport struct {
 	index, fingerprint uint64
 }
 
-func savedAs(f *shard.Filed) savedReport {
-	return savedReport{f.Device, f.Index, shard.Fingerprint(&f.Report)}
+func savedAs(f *filing.Filed) savedReport {
+	return savedReport{f.Device, f.Index, filing.Fingerprint(&f.Report)}
 }
 
 // Placements visits, once each, the reports in a shard that are of a span or may be: one device's, or with zero, all.
 func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.DeviceID, span settlement.Span, around settlement.Surroundings, visit func(Placed)) error {
 	routes := s.FleetConfig().Topology.Routes
 	partners, elsewhere := routes.Partners(id), map[savedReport]shard.ID{}
-	savedIn := func(f *shard.Filed) shard.ID { return cmp.Or(elsewhere[savedAs(f)], id) }
-	place := func(x *shard.Extract, take func(*settlement.Placement) bool) {
+	savedIn := func(f *filing.Filed) shard.ID { return cmp.Or(elsewhere[savedAs(f)], id) }
+	place := func(x *extract.Extract, take func(*settlement.Placement) bool) {
 		placer, reports := settlement.NewPlacer(around, x), settlement.ByDevice(x)
 		placer.SavedIn = savedIn
 		for _, home := range slices.Sorted(maps.Keys(reports)) {
@@ -111,7 +113,7 @@ func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.Devi
 	}
 	var doubts settlement.Doubts
 	put := map[savedReport]bool{} // off, until their homes' histories are read
-	err := s.eachStretch(ctx, id, shard.Query{Device: only, NoMembers: true, NoParts: true, Clocks: around.Clocks}, span, func(x *shard.Extract, part settlement.Span) {
+	err := s.eachStretch(ctx, id, extract.Query{Device: only, NoMembers: true, NoParts: true, Clocks: around.Clocks}, span, func(x *extract.Extract, part settlement.Span) {
 		place(x, func(p *settlement.Placement) bool {
 			if doubts.Note(p, len(partners) > 0 && len(routes.Of(p.Device).Shards) > 1) {
 				put[savedAs(p.Filed)] = true
@@ -129,25 +131,27 @@ func (s *Settler) Placements(ctx context.Context, id shard.ID, only checkin.Devi
 	}
 	whole.UpdateOffsets(&around)
 	around, q.Device = whole, only
-	return s.joinedHistories(ctx, id, q, elsewhere, func(x *shard.Extract) { place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] }) })
+	return s.joinedHistories(ctx, id, q, elsewhere, func(x *extract.Extract) {
+		place(x, func(p *settlement.Placement) bool { return put[savedAs(p.Filed)] })
+	})
 }
 
 // joinedHistories is [Settler.Standing] for some homes, with the reports that their other shards have saved. It notes which of them saved each.
-func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Query, savedIn map[savedReport]shard.ID, visit func(*shard.Extract)) error {
+func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q extract.Query, savedIn map[savedReport]shard.ID, visit func(*extract.Extract)) error {
 	routes, asked := s.FleetConfig().Topology.Routes, q
-	before, after := map[checkin.DeviceID][]shard.Filed{}, map[checkin.DeviceID][]shard.Filed{}
+	before, after := map[checkin.DeviceID][]filing.Filed{}, map[checkin.DeviceID][]filing.Filed{}
 	for _, other := range routes.Partners(id) {
 		asked.Homes = slices.DeleteFunc(slices.Clone(q.Homes), func(home checkin.DeviceID) bool { return !slices.Contains(routes.Of(home).Shards, other) })
 		if other == id || len(asked.Homes) == 0 {
 			continue
 		}
-		err := s.Standing(ctx, other, asked, func(x *shard.Extract) {
+		err := s.Standing(ctx, other, asked, func(x *extract.Extract) {
 			for _, f := range x.Reports {
 				side := after
 				if route := routes.Of(f.Device).Shards; slices.Index(route, other) < slices.Index(route, id) {
 					side = before
 				}
-				f.Index, f.Report = 0, shard.CopyOf(&f.Report) // its index is of another log
+				f.Index, f.Report = 0, filing.CopyOf(&f.Report) // its index is of another log
 				side[f.Device], savedIn[savedAs(&f)] = append(side[f.Device], f), other
 			}
 		})
@@ -155,8 +159,8 @@ func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Quer
 			return err
 		}
 	}
-	return s.Standing(ctx, id, q, func(x *shard.Extract) {
-		var earlier, later []shard.Filed
+	return s.Standing(ctx, id, q, func(x *extract.Extract) {
+		var earlier, later []filing.Filed
 		for home := range settlement.ByDevice(x) {
 			earlier, later = append(earlier, before[home]...), append(later, after[home]...)
 		}
@@ -167,13 +171,13 @@ func (s *Settler) joinedHistories(ctx context.Context, id shard.ID, q shard.Quer
 
 // eachStretch visits the answer to a query for each part of a span. A year of a shard's reports would not fit in memory, so it
 // reads a stretch at a time: as long a one as fits in one page, but at least a day.
-func (s *Settler) eachStretch(ctx context.Context, id shard.ID, q shard.Query, span settlement.Span, visit func(x *shard.Extract, part settlement.Span)) error {
+func (s *Settler) eachStretch(ctx context.Context, id shard.ID, q extract.Query, span settlement.Span, visit func(x *extract.Extract, part settlement.Span)) error {
 	stretch := span.To.Sub(span.From)
 	for from := span.From; from <= span.To; {
 		part, reports := settlement.Span{From: from, To: min(from.Add(max(stretch, day)), span.To)}, 0
 		asked := withContext(part)
 		q.From, q.To = asked.From, asked.To
-		visitAll := func(x *shard.Extract) {
+		visitAll := func(x *extract.Extract) {
 			visit(x, part)
 			reports += len(x.Reports)
 		}

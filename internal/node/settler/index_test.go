@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/extract"
 	"prearm/internal/core/sales"
 	"prearm/internal/core/settlement"
-	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -37,7 +37,7 @@ func oneHome(reports ...checkin.Report) *madeUpFleet {
 	return &madeUpFleet{
 		homes: 1, deposits: len(reports),
 		deposit:    func(n int, add func(int, *checkin.Report)) { add(0, &reports[n]) },
-		passedOver: func(n int, q shard.Query) bool { return n == 0 && q.From > crossing.Add(10*time.Minute) },
+		passedOver: func(n int, q extract.Query) bool { return n == 0 && q.From > crossing.Add(10*time.Minute) },
 	}
 }
 
@@ -161,7 +161,7 @@ func TestARevisionKeepsItsBytesOnceTheHistoryThatItReadIsDeleted(t *testing.T) {
 	r, _ := f.settle(t, s, 1)
 	var before, after bytes.Buffer
 	err := s.WriteRecords(t.Context(), r, settlement.CSV, &before)
-	f.passedOver = func(n int, _ shard.Query) bool { return n == 0 }
+	f.passedOver = func(n int, _ extract.Query) bool { return n == 0 }
 	if err = errors.Join(err, s.WriteRecords(t.Context(), r, settlement.CSV, &after)); err != nil || delivered(r) != 1 || before.String() != after.String() {
 		t.Errorf("the records were\n%s\nand are\n%s\nThe error is %v", &before, &after, err)
 	}
@@ -175,7 +175,7 @@ func TestClosingComparesTheListsOfWhatIsPaid(t *testing.T) {
 	f.closed = append(f.closed, *first)
 	f.meter.Events[0].ID++
 	second, _ := f.settle(t, s, 0)
-	f.passedOver = func(int, shard.Query) bool { reads++; return false }
+	f.passedOver = func(int, extract.Query) bool { reads++; return false }
 	for _, want := range []int{3, 1} {
 		reads = 0
 		if err := s.CheckPaidOnce(t.Context(), second); !errors.Is(err, ErrPaidTwice) || reads != want {

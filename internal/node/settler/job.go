@@ -10,6 +10,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 )
@@ -83,7 +84,7 @@ func (j Job[Q, A]) Ask(ctx context.Context, s *Settler, id shard.ID, question Q)
 	watching.Go(func() {
 		for clock.Sleep(ctx, watchInterval) {
 			brief, cancel := context.WithTimeout(ctx, pageTimeout-watchInterval)
-			if _, err := s.Shards.Extract(brief, id, shard.Query{Through: 1, After: 1, NoMembers: true}); err != nil {
+			if _, err := s.Shards.Extract(brief, id, extract.Query{Through: 1, After: 1, NoMembers: true}); err != nil {
 				giveUp(err)
 			}
 			cancel()

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/timeline"
@@ -49,13 +51,13 @@ func (s *Settler) cutJointly(ctx context.Context, r *settlement.Revision, cuts [
 }
 
 // timelineQuery asks for only the end of a shard's log, and its timeline.
-var timelineQuery = shard.Query{After: 1 << 62, NoMembers: true}
+var timelineQuery = extract.Query{After: 1 << 62, NoMembers: true}
 
 // readMovers reads the devices that have moved to or from a shard. Routes only grow, so the present ones name every shard that had them.
-func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID, ask func(*settlement.Revision, settlement.Cut) shard.Query) (*settlement.Movers, error) {
+func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id shard.ID, ask func(*settlement.Revision, settlement.Cut) extract.Query) (*settlement.Movers, error) {
 	routes := s.FleetConfig().Topology.Routes
 	partners := routes.Partners(id)
-	extracts := make([]shard.Extract, len(r.Joint))
+	extracts := make([]extract.Extract, len(r.Joint))
 	var reading errgroup.Group
 	reading.SetLimit(workers())
 	for i, cut := range r.Joint {
@@ -70,7 +72,7 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 		return nil, err
 	}
 	// A shard has had a device only if the fleet group sent it there, and the shard that enrolled it has let it go, or has forgotten it.
-	settlement.DropStays(extracts, func(in *shard.Extract, device checkin.DeviceID) bool {
+	settlement.DropStays(extracts, func(in *extract.Extract, device checkin.DeviceID) bool {
 		return !slices.Contains(routes.Of(device).Shards, in.Shard)
 	})
 	kept, unreleased := make(map[checkin.DeviceID]bool), settlement.Unreleased(extracts)
@@ -86,17 +88,17 @@ func (s *Settler) readMovers(ctx context.Context, r *settlement.Revision, id sha
 			kept[m.ID] = unreleased[first][m.ID]
 		}
 	}
-	settlement.DropStays(extracts, func(_ *shard.Extract, device checkin.DeviceID) bool { return kept[device] })
+	settlement.DropStays(extracts, func(_ *extract.Extract, device checkin.DeviceID) bool { return kept[device] })
 	return r.GatherMovers(id, extracts), nil
 }
 
 // Standing is [Settler.Bundles], less the reports that other shards have withdrawn, or had saved first.
-func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
+func (s *Settler) Standing(ctx context.Context, id shard.ID, q extract.Query, visit func(*extract.Extract)) error {
 	var failure error
-	elsewhere := sync.OnceValues(func() (*shard.Elsewhere, error) { return s.elsewhere(ctx, id, q) })
-	err := s.Bundles(ctx, id, &q, func(x *shard.Extract) {
+	elsewhere := sync.OnceValues(func() (*extract.Elsewhere, error) { return s.elsewhere(ctx, id, q) })
+	err := s.Bundles(ctx, id, &q, func(x *extract.Extract) {
 		if len(x.Reports) > 0 {
-			var e *shard.Elsewhere
+			var e *extract.Elsewhere
 			if e, failure = elsewhere(); failure == nil {
 				failure = s.prune(ctx, e, id, x)
 			}
@@ -109,7 +111,7 @@ func (s *Settler) Standing(ctx context.Context, id shard.ID, q shard.Query, visi
 }
 
 // KeepStanding drops the same from the answer to a query (promise 10).
-func (s *Settler) KeepStanding(ctx context.Context, x *shard.Extract, q shard.Query) error {
+func (s *Settler) KeepStanding(ctx context.Context, x *extract.Extract, q extract.Query) error {
 	if len(x.Reports) == 0 {
 		return nil
 	}
@@ -127,9 +129,9 @@ const (
 	askedAtOnce = 2000
 )
 
-// prune is [shard.Elsewhere.Prune], once the other shards have said which of the movers' reports they may have exported.
-func (s *Settler) prune(ctx context.Context, e *shard.Elsewhere, own shard.ID, x *shard.Extract) error {
-	config, asked := s.FleetConfig(), make(map[shard.ID][]shard.Filed)
+// prune is [extract.Elsewhere.Prune], once the other shards have said which of the movers' reports they may have exported.
+func (s *Settler) prune(ctx context.Context, e *extract.Elsewhere, own shard.ID, x *extract.Extract) error {
+	config, asked := s.FleetConfig(), make(map[shard.ID][]filing.Filed)
 	for i := 0; i < len(x.Reports) && config.Retention.Before != 0 && config.Epoch > 1; i++ {
 		if f := x.Reports[i]; f.Report.Crossing < config.Retention.Before.Add(exportMargin) {
 			for _, id := range config.Topology.Routes.Of(f.Device).Shards {
@@ -142,7 +144,7 @@ func (s *Settler) prune(ctx context.Context, e *shard.Elsewhere, own shard.ID, x
 	for _, id := range slices.Sorted(maps.Keys(asked)) {
 		for some := range slices.Chunk(asked[id], askedAtOnce) {
 			q := timelineQuery
-			q.Movers, q.Remembered = true, shard.Question(some)
+			q.Movers, q.Remembered = true, filing.Question(some)
 			page, err := s.ExtractPage(ctx, id, q)
 			if err != nil {
 				return err
@@ -154,13 +156,13 @@ func (s *Settler) prune(ctx context.Context, e *shard.Elsewhere, own shard.ID, x
 	return nil
 }
 
-func (s *Settler) elsewhere(ctx context.Context, own shard.ID, q shard.Query) (*shard.Elsewhere, error) {
+func (s *Settler) elsewhere(ctx context.Context, own shard.ID, q extract.Query) (*extract.Elsewhere, error) {
 	q.Movers, q.NoParts, q.Through = true, true, 0
 	routes := s.FleetConfig().Topology.Routes
-	e := shard.NewElsewhere(own)
+	e := extract.NewElsewhere(own)
 	for _, id := range routes.Partners(own) {
-		err := s.eachPage(ctx, id, q, func(page *shard.Extract) {
-			page.Reports = slices.DeleteFunc(page.Reports, func(f shard.Filed) bool {
+		err := s.eachPage(ctx, id, q, func(page *extract.Extract) {
+			page.Reports = slices.DeleteFunc(page.Reports, func(f filing.Filed) bool {
 				route := routes.Of(f.Device).Shards
 				return !slices.Contains(route, own) || !slices.Contains(route, id)
 			})
@@ -180,7 +182,7 @@ type otherEras struct {
 }
 
 // add lets the answer to q date the reports that moved devices had dated by their earlier shards.
-func (o *otherEras) add(ctx context.Context, s *Settler, q shard.Query, x *shard.Extract) error {
+func (o *otherEras) add(ctx context.Context, s *Settler, q extract.Query, x *extract.Extract) error {
 	if !q.NoMembers || q.After != 0 || q.Movers { // a statement goes by its joint cuts instead
 		return nil
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/extract"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -105,7 +107,7 @@ func (s *Settler) makePortion(ctx context.Context, _ shard.ID, t task) (portion,
 }
 
 // queryFor asks for the reports of a revision's event, in one of its cuts.
-func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
+func queryFor(r *settlement.Revision, cut settlement.Cut) extract.Query {
 	span := r.Around.Holes.Reports(r.Event)
 	if until := r.PaidUntil(); until > span.To {
 		span.To = until // later events may have paid for some of that time
@@ -116,7 +118,7 @@ func queryFor(r *settlement.Revision, cut settlement.Cut) shard.Query {
 	if r.Neighbours.To != 0 {
 		span = span.Hull(settlement.ReportsFor(r.Neighbours))
 	}
-	return shard.Query{From: span.From, To: span.To, Through: cut.Through, Expired: cut.Expired, RatedAt: r.Event.End, Clocks: r.Around.Clocks}
+	return extract.Query{From: span.From, To: span.To, Through: cut.Through, Expired: cut.Expired, RatedAt: r.Event.End, Clocks: r.Around.Clocks}
 }
 
 // readPortion folds one shard's reports, and gives the records to keep.
@@ -135,7 +137,7 @@ func (s *Settler) readPortion(ctx context.Context, r *settlement.Revision, cut s
 // fill first counts what the whole shard says of the event, and then makes its records final. If their dates alone
 // do not place all of the reports, it counts again with the reports before and after them, which may rule some events out.
 // If the homes then agree on how far a clock was out, it counts once more by that, and likewise by what their histories show.
-func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query, keep keeper) error {
+func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, q extract.Query, keep keeper) error {
 	r, stored := new(*r), r.Around.Findings
 	r.Around.Offsets, r.Around.Findings = nil, nil
 	tally, whole, err := s.count(ctx, r, p, q)
@@ -183,7 +185,7 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 		finish(f)
 	}
 	if whole == nil {
-		return s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) { finish(r.Fold(p.movers.LeaveOut(x))) })
+		return s.Bundles(ctx, p.Cut.Shard, &q, func(x *extract.Extract) { finish(r.Fold(p.movers.LeaveOut(x))) })
 	}
 	for i, f := range whole {
 		finish(f)
@@ -193,7 +195,7 @@ func (s *Settler) fill(ctx context.Context, r *settlement.Revision, p *portion, 
 }
 
 // count tallies a shard's records. It returns them too, unless they take too much memory.
-func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q shard.Query) (tally *settlement.Tally, whole []*settlement.Folded, err error) {
+func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion, q extract.Query) (tally *settlement.Tally, whole []*settlement.Folded, err error) {
 	tally = r.NewTally()
 	if r.IsJoint(p.Cut.Shard) { // they are read afresh, since folding changes their dates
 		if p.movers, err = s.readMovers(ctx, r, p.Cut.Shard, queryFor); err != nil {
@@ -206,7 +208,7 @@ func (s *Settler) count(ctx context.Context, r *settlement.Revision, p *portion,
 		tally.Add(p.moved[len(p.moved)-1])
 	}
 	bundles, held := 0, 0
-	err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) {
+	err = s.Bundles(ctx, p.Cut.Shard, &q, func(x *extract.Extract) {
 		if bundles++; bundles == 1 {
 			p.Cut.Through, p.Cut.FirstMinute = x.Through, x.FirstMinute(q)
 		}
@@ -231,9 +233,9 @@ func (s *Settler) compare(ctx context.Context, r *settlement.Revision, p *portio
 	if c == nil {
 		return nil
 	}
-	q := shard.Query{From: c.Span.From, To: c.Span.To, Through: p.Cut.Through, Expired: p.Cut.Expired, NoParts: true, Clocks: r.Around.Clocks}
+	q := extract.Query{From: c.Span.From, To: c.Span.To, Through: p.Cut.Through, Expired: p.Cut.Expired, NoParts: true, Clocks: r.Around.Clocks}
 	first := p.Cut.FirstMinute
-	err := s.Bundles(ctx, p.Cut.Shard, &q, func(x *shard.Extract) {
+	err := s.Bundles(ctx, p.Cut.Shard, &q, func(x *extract.Extract) {
 		first = min(first, x.FirstMinute(q))
 		c.Add(x)
 	})
@@ -248,12 +250,12 @@ func (s *Settler) compare(ctx context.Context, r *settlement.Revision, p *portio
 
 // search allows for an event whose clock was wrong. It reads the shard's whole archive for the reports that a portion misses.
 func (s *Settler) search(ctx context.Context, r *settlement.Revision, p *portion, search *settlement.Search) error {
-	q := shard.Query{To: settlement.LastTime, Through: p.Cut.Through, Expired: p.Cut.Expired, NoMembers: true, NoParts: true, Clocks: r.Around.Clocks}
+	q := extract.Query{To: settlement.LastTime, Through: p.Cut.Through, Expired: p.Cut.Expired, NoMembers: true, NoParts: true, Clocks: r.Around.Clocks}
 	if err := s.eachPage(ctx, p.Cut.Shard, q, search.Add); err != nil {
 		return err
 	}
 	if earliest, needed := search.Finish(); needed {
-		p.Cut.FirstMinute = min(p.Cut.FirstMinute, shard.Minute(earliest))
+		p.Cut.FirstMinute = min(p.Cut.FirstMinute, deposit.Minute(earliest))
 	}
 	return nil
 }

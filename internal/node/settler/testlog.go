@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"prearm/internal/core/extract"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 )
@@ -26,7 +27,7 @@ func (s *Settler) TestLog(ctx context.Context, shards []shard.ID, span settlemen
 	log, reach := settlement.NewTestLog(span), settlement.ReportsFor(span)
 	for _, id := range shards {
 		for _, tests := range []bool{true, false} {
-			q := shard.Query{From: reach.From, To: reach.To, Tests: tests, NoParts: !tests}
+			q := extract.Query{From: reach.From, To: reach.To, Tests: tests, NoParts: !tests}
 			if err := s.residents(ctx, r, id, q, log.Add); err != nil {
 				return nil, err
 			}
@@ -36,8 +37,8 @@ func (s *Settler) TestLog(ctx context.Context, shards []shard.ID, span settlemen
 }
 
 // residents visits the answer to a query, for the homes that were in a shard when a revision's event began.
-func (s *Settler) residents(ctx context.Context, r *settlement.Revision, id shard.ID, q shard.Query, visit func(*shard.Extract)) error {
-	movers, err := s.readMovers(ctx, r, id, func(_ *settlement.Revision, cut settlement.Cut) shard.Query {
+func (s *Settler) residents(ctx context.Context, r *settlement.Revision, id shard.ID, q extract.Query, visit func(*extract.Extract)) error {
+	movers, err := s.readMovers(ctx, r, id, func(_ *settlement.Revision, cut settlement.Cut) extract.Query {
 		asked := q
 		asked.Through = cut.Through
 		return asked
@@ -49,5 +50,5 @@ func (s *Settler) residents(ctx context.Context, r *settlement.Revision, id shar
 		visit(x)
 	}
 	q.Through = r.JointCut(id).Through
-	return s.Bundles(ctx, id, &q, func(x *shard.Extract) { visit(movers.LeaveOut(x)) })
+	return s.Bundles(ctx, id, &q, func(x *extract.Extract) { visit(movers.LeaveOut(x)) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/fanout"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 )
 
@@ -58,7 +59,7 @@ func (p *proposer) withoutRevoked(b shard.Batch) shard.Batch {
 	if len(revoked) == 0 {
 		return b
 	}
-	var last shard.Place
+	var last directive.Place
 	_ = p.read(p.server.ctx, func(state *shard.Shard) { last = state.LastOrder() }) // if it fails, so will the proposal
 	if shuts := revoked.Shuts(last); shuts != nil {
 		return b.WithoutAny(shuts)

@@ -12,6 +12,11 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/extract"
+	"prearm/internal/core/filing"
+	"prearm/internal/core/proof"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/node/notary"
 	"prearm/internal/sys/clock"
@@ -50,12 +55,12 @@ type home struct {
 
 // enroll returns new homes, once every seat knows them.
 func (c *cluster) enroll(count int) (homes []home) {
-	var order shard.Order
+	var order directive.Order
 	for i := range count {
 		name := fmt.Sprint("home-", i)
 		h := home{checkin.Place(name, []shard.ID{theShard}), handshake.NewDeviceKey()}
 		homes = append(homes, h)
-		order.Enroll = append(order.Enroll, shard.Applicant{ID: h.id, Name: name, Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: h.key.Public()})
+		order.Enroll = append(order.Enroll, roster.Applicant{ID: h.id, Name: name, Kind: checkin.Battery, Rating: unit.Kilowatt, PublicKey: h.key.Public()})
 	}
 	c.must(c.leader().do(c.t.Context(), &job{order: &order}))
 	time.Sleep(2 * time.Second)
@@ -111,12 +116,12 @@ func (c *cluster) send(batch shard.Batch) (replies []checkin.Reply) {
 	return replies
 }
 
-func (c *cluster) saved() []shard.Filed {
-	page, err := c.gateway.Extract(c.t.Context(), theShard, shard.Query{To: c.gateway.Time()})
+func (c *cluster) saved() []filing.Filed {
+	page, err := c.gateway.Extract(c.t.Context(), theShard, extract.Query{To: c.gateway.Time()})
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	x, err := shard.DecodeExtract(page)
+	x, err := extract.DecodeExtract(page)
 	c.must(err)
 	return x.Reports
 }
@@ -148,8 +153,8 @@ func TestAStolenGatewayCannotForgeAReport(t *testing.T) {
 }
 
 // voucherBy returns a voucher for a batch's first request, in one node's name and under another's key.
-func voucherBy(named, signer uint16, batch shard.Batch) shard.Voucher {
-	v := shard.Voucher{Node: named, Genuine: shard.Marks{1}, Findings: batch.Hash(theShard).Finding(shard.Marks{1})}
+func voucherBy(named, signer uint16, batch shard.Batch) proof.Voucher {
+	v := proof.Voucher{Node: named, Genuine: proof.Marks{1}, Findings: batch.Hash(theShard).Finding(proof.Marks{1})}
 	v.Signature = [64]byte(ed25519.Sign(nodeKey(signer).Private(), v.Message()))
 	return v
 }
@@ -162,13 +167,13 @@ func TestAStolenLeaderCannotForgeAReport(t *testing.T) {
 		p, thief, honest := c.leader(), c.afterLeader(0), c.afterLeader(1)
 		forgery := shard.Batch{}.Append(homes[0].id, aReport())
 		// ask has an honest seat judge a batch of one request, by what a home is said to have sent.
-		ask := func(batch, sent shard.Batch) shard.Voucher {
+		ask := func(batch, sent shard.Batch) proof.Voucher {
 			question := append(wire.Bytes(wire.Fixed(nil, uint64(theShard)), batch), sent[8:]...)
 			answer, err := p.server.cfg.Mesh.Call(t.Context(), topology.NodeID(honest), "shard/vouch", question)
 			c.must(err)
-			return shard.ReadVoucher(new(wire.NewReader(answer)))
+			return proof.ReadVoucher(new(wire.NewReader(answer)))
 		}
-		propose := func(d *directory.Directory, vouchers ...shard.Voucher) {
+		propose := func(d *directory.Directory, vouchers ...proof.Voucher) {
 			c.proposeVouched(forgery, d, vouchers...)
 		}
 		const retired = 6
@@ -334,7 +339,7 @@ func TestAnUnprovedCopyOfASavedReportListsNobody(t *testing.T) {
 }
 
 // proposeVouched has the leader commit a batch with the given vouchers, unchecked.
-func (c *cluster) proposeVouched(forgery shard.Batch, d *directory.Directory, vouchers ...shard.Voucher) {
+func (c *cluster) proposeVouched(forgery shard.Batch, d *directory.Directory, vouchers ...proof.Voucher) {
 	p := c.leader()
 	term, _ := p.group.Leading()
 	e := p.entry(term)

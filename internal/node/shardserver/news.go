@@ -12,6 +12,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
@@ -87,7 +88,9 @@ func (s *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
 }
 
 // assignment returns what is asked of a shard now.
-func (s *Server) assignment(id shard.ID) shard.Assignment { return s.cfg.Assignment(id, s.LastKnown) }
+func (s *Server) assignment(id shard.ID) directive.Assignment {
+	return s.cfg.Assignment(id, s.LastKnown)
+}
 
 // DropNews forgets what has been heard of a shard, whose number has gone to a new one.
 func (s *Server) DropNews(id shard.ID) {
@@ -155,7 +158,7 @@ func (n *news) dropRemoved(t topology.Topology) {
 }
 
 // neighbours returns what one shard needs to know of the others: of all that have been heard, of its lenders, and of those that have lapsed.
-func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) shard.Assignment, lapses ...standby.Lapse) (all []shard.Neighbour) {
+func (n *news) neighbours(own *shard.Summary, now unit.Instant, assignment func(shard.ID) directive.Assignment, lapses ...standby.Lapse) (all []shard.Neighbour) {
 	n.mu.Lock()
 	bulletins := maps.Clone(n.heard) // since an assignment may depend on the news
 	n.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/protocol/plan"
@@ -96,6 +97,6 @@ func (o *overview) others(own *shard.Summary) []shard.Neighbour {
 }
 
 // totalOf returns which of the totals counts a shard, or -1.
-func totalOf(totals []shard.Neighbour, a *shard.Assignment) int {
+func totalOf(totals []shard.Neighbour, a *directive.Assignment) int {
 	return slices.IndexFunc(totals, func(t shard.Neighbour) bool { return t.Epoch == a.Epoch && t.Product == a.Terms.Product })
 }

@@ -17,6 +17,7 @@ import (
 	"prearm/internal/cluster/archive"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/storm"
@@ -69,8 +70,10 @@ func (c *cluster) startNode(meshes *meshtest.Cluster, id topology.NodeID, layout
 	host := multiraft.NewHost(multiraft.Config{Mesh: mesh, Storage: storage, Clock: clock, Topology: layout, Log: slog.New(slog.DiscardHandler), Fatal: fatal})
 	k := New(Config{
 		Mesh: mesh, Host: host, Archive: history, Clock: &starvedClock{Clock: clock, starved: &c.starved}, Topology: layout, Keys: keysOf(id), Disk: vfs.NewMem(),
-		Assignment: func(shard.ID, func(shard.ID) (shard.Summary, bool)) shard.Assignment { return shard.Assignment{} },
-		Build:      format.Shipped, Format: c.format,
+		Assignment: func(shard.ID, func(shard.ID) (shard.Summary, bool)) directive.Assignment {
+			return directive.Assignment{}
+		},
+		Build: format.Shipped, Format: c.format,
 	})
 	c.t.Cleanup(func() {
 		k.Close()

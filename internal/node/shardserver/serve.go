@@ -9,6 +9,11 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/availability"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/earnings"
+	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
 )
@@ -19,18 +24,18 @@ type call[Q, A any] = rpc.LeaderCall[Q, A, refusal]
 func newCall[Q, A any](name string) call[Q, A] { return rpc.LeaderCBOR[Q, A, refusal](name) }
 
 var (
-	orderCall        = newCall[shard.Order, struct{}]("shard/order")
-	vetCall          = newCall[shard.Order, shard.Vetting]("shard/vet")
-	suspectsCall     = newCall[int, []shard.Device]("shard/suspects")
-	holdersCall      = newCall[shard.HeldQuery, shard.Holders]("shard/holders")
-	offersCall       = newCall[shard.OffersQuery, shard.Offers]("shard/offers")
-	availabilityCall = newCall[shard.Query, []shard.PeriodFloor]("shard/availability")
-	lookupCall       = newCall[[]checkin.DeviceID, []shard.Device]("shard/lookup")
+	orderCall        = newCall[directive.Order, struct{}]("shard/order")
+	vetCall          = newCall[directive.Order, shard.Vetting]("shard/vet")
+	suspectsCall     = newCall[int, []roster.Device]("shard/suspects")
+	holdersCall      = newCall[earnings.HeldQuery, earnings.Holders]("shard/holders")
+	offersCall       = newCall[earnings.OffersQuery, earnings.Offers]("shard/offers")
+	availabilityCall = newCall[availability.Query, []availability.PeriodFloor]("shard/availability")
+	lookupCall       = newCall[[]checkin.DeviceID, []roster.Device]("shard/lookup")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
-	whereaboutsCall  = newCall[[]checkin.DeviceID, []shard.Whereabouts]("shard/whereabouts")
-	enrolmentsCall   = newCall[[]checkin.DeviceID, shard.Members]("shard/enrolments")
-	membersCall      = newCall[page, shard.Members]("shard/members")
-	searchCall       = newCall[shard.Search, shard.Found]("shard/search")
+	whereaboutsCall  = newCall[[]checkin.DeviceID, []moves.Whereabouts]("shard/whereabouts")
+	enrolmentsCall   = newCall[[]checkin.DeviceID, roster.Members]("shard/enrolments")
+	membersCall      = newCall[page, roster.Members]("shard/members")
+	searchCall       = newCall[roster.Search, roster.Found]("shard/search")
 	expiringCall     = newCall[ExpiringQuery, Expiring]("shard/expiring")
 )
 
@@ -45,7 +50,7 @@ type refusal struct {
 	Kind int // an index of refusalKinds
 }
 
-var refusalKinds = []error{shard.ErrRefused, shard.ErrNotEnrolled, shard.ErrSuperseded, shard.ErrOutOfTurn}
+var refusalKinds = []error{roster.ErrRefused, roster.ErrNotEnrolled, shard.ErrSuperseded, shard.ErrOutOfTurn}
 
 // refuse turns an error of the shard's into a refusal.
 func refuse(err error) error {
@@ -60,7 +65,7 @@ func (r refusal) Error() string { return r.Text }
 
 func (r refusal) Unwrap() error {
 	if r.Kind < 0 || r.Kind >= len(refusalKinds) {
-		return shard.ErrRefused
+		return roster.ErrRefused
 	}
 	return refusalKinds[r.Kind]
 }
@@ -84,18 +89,18 @@ func (s *Server) handleCalls() {
 	handleQuery(s, namedCall, (*shard.Shard).Named)
 	handleQuery(s, whereaboutsCall, (*shard.Shard).Whereabouts)
 	handleQuery(s, vetCall, (*shard.Shard).Vet)
-	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]shard.Device, error) {
+	handleQuery(s, suspectsCall, func(state *shard.Shard, limit int) ([]roster.Device, error) {
 		return state.Suspects(limit), nil
 	})
-	handleQuery(s, availabilityCall, func(state *shard.Shard, q shard.Query) ([]shard.PeriodFloor, error) {
+	handleQuery(s, availabilityCall, func(state *shard.Shard, q availability.Query) ([]availability.PeriodFloor, error) {
 		return state.Availability(q), nil
 	})
-	handleQuery(s, searchCall, func(state *shard.Shard, q shard.Search) (shard.Found, error) {
+	handleQuery(s, searchCall, func(state *shard.Shard, q roster.Search) (roster.Found, error) {
 		q.Limit = min(q.Limit, MaxPage)
 		return state.Search(q), nil
 	})
-	handleQuery(s, membersCall, func(state *shard.Shard, p page) (shard.Members, error) {
-		return state.Roster(p.After, p.Limit), nil
+	handleQuery(s, membersCall, func(state *shard.Shard, p page) (roster.Members, error) {
+		return state.Page(p.After, p.Limit), nil
 	})
 }
 
@@ -134,7 +139,7 @@ func handleQuery[Q, A any](s *Server, c call[Q, A], read func(*shard.Shard, Q) (
 }
 
 // serveOrder commits an order. The fleet group checks and audits every one, so no node but its leader has cause to ask.
-func serveOrder(ctx context.Context, p *proposer, order shard.Order) (taken struct{}, _ error) {
+func serveOrder(ctx context.Context, p *proposer, order directive.Order) (taken struct{}, _ error) {
 	if leader, ok := p.server.cfg.Host.Leader(topology.Fleet); !ok || leader != multiraft.Asker(ctx) {
 		return taken, errors.New("only the fleet group's leader may ask that of a shard")
 	}

@@ -17,6 +17,8 @@ import (
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
 	"prearm/internal/core/annals"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/format"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
@@ -37,12 +39,12 @@ type Config struct {
 	Dir  string
 	// Topology and Assignment return the newest that the node knows.
 	Topology   func() topology.Topology
-	Assignment func(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) shard.Assignment
+	Assignment func(id shard.ID, lastKnown func(shard.ID) (shard.Summary, bool)) directive.Assignment
 	// Format returns the format that the cluster has committed to, which is one of Build's.
 	Format func() *format.Format
 	Build  format.Build
 	// Expiry, unless nil, says which of a shard's deposits may be deleted.
-	Expiry func(shard.ID) shard.Expiry
+	Expiry func(shard.ID) deposit.Expiry
 	// Barred, unless nil, returns the devices whose check-ins must not enter a log.
 	Barred func() []checkin.DeviceID
 	// Revoked, unless nil, returns a shard's latest revocations, which it may have lost.

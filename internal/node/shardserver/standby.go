@@ -9,6 +9,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/rpc"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/shard"
 	"prearm/internal/core/standby"
 	"prearm/internal/sys/clock"
@@ -140,7 +141,7 @@ type pool struct {
 	product contract.Product
 }
 
-func poolOf(a *shard.Assignment) pool { return pool{a.Group, a.Terms.Product} }
+func poolOf(a *directive.Assignment) pool { return pool{a.Group, a.Terms.Product} }
 
 // standbyNews returns what the witnesses have said that concerns a shard, and its roll if that is not the one that it has.
 func (s *Server) standbyNews(id shard.ID, sells pool, lease *standby.Lease, has standby.Roll, now unit.Instant) standby.News {

@@ -35,13 +35,13 @@ func (p *proposer) fileStubs() {
 	var stubs []byte
 	var filed func(io.ReaderAt)
 	_ = p.read(p.server.ctx, func(state *shard.Shard) {
-		most := max(stubBytesPerHome*state.Members(), leastStubBytes)
+		most := max(stubBytesPerHome*state.Roster().Len(), leastStubBytes)
 		if p.server.cfg.Host.Crowded() {
 			most *= stormFactor
 		} else if p.server.InDip() {
 			most *= dipFactor
 		}
-		if state.StubBytes() >= most {
+		if state.Stubs().InMemory() >= most {
 			stubs, filed = state.TidyStubs()
 			tidied = state
 		}

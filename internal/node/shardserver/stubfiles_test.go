@@ -33,8 +33,8 @@ func TestStubsLeaveMemoryAndStillKeepReportsFromBeingSavedTwice(t *testing.T) {
 		time.Sleep(2 * stubsInterval)
 		for _, node := range c.nodes {
 			c.must(node.readSeat(t.Context(), theShard, func(state *shard.Shard) {
-				if state.StubBytes() >= leastStubBytes {
-					t.Errorf("a seat holds %d bytes of stubs", state.StubBytes())
+				if state.Stubs().InMemory() >= leastStubBytes {
+					t.Errorf("a seat holds %d bytes of stubs", state.Stubs().InMemory())
 				}
 			}))
 		}

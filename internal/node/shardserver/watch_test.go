@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/known"
@@ -67,7 +68,7 @@ func TestASmallProductHasWordOfCalmBesideAShallowerOne(t *testing.T) {
 func TestOldNewsNeitherReplacesNewNorEarnsALoan(t *testing.T) {
 	n := news{heard: map[shard.ID]*bulletin{}}
 	loans := []shard.Loan{{Lender: 1, Borrower: 2, Lent: 5}, {Lender: 3, Borrower: 2, Lent: 7}}
-	unassigned := func(shard.ID) shard.Assignment { return shard.Assignment{} }
+	unassigned := func(shard.ID) directive.Assignment { return directive.Assignment{} }
 	n.note(shard.Summary{Shard: 2, Index: 9, SpareCover: 100, Loans: loans}, 0, 1)
 	n.note(shard.Summary{Shard: 2, Index: 8, SpareCover: 900}, 0, 1)
 	if got := n.neighbours(&shard.Summary{Shard: 1}, 0, unassigned); len(got) != 1 || got[0].SpareCover != 100 || len(got[0].Loans) != 1 {
@@ -89,7 +90,7 @@ func TestAShardOnSlowDisksOffersCoverAndCalmUntilItStopsCommitting(t *testing.T)
 	}
 	for age, want := range map[time.Duration]unit.Watts{2*commit + newsInterval: 100, 5 * commit: 0} {
 		now := stamped.Add(age)
-		got := n.neighbours(&shard.Summary{Shard: 1}, now, func(shard.ID) shard.Assignment { return shard.Assignment{} })[0].SpareCover
+		got := n.neighbours(&shard.Summary{Shard: 1}, now, func(shard.ID) directive.Assignment { return directive.Assignment{} })[0].SpareCover
 		if got != want || n.overview(now).spareCover != (want > 0) {
 			t.Errorf("after %v it offers %d W, want %d W", age, got, want)
 		}

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/core/deposit"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/clock"
@@ -30,7 +33,7 @@ type cluster struct {
 	clock      clock.Clock
 	keys       *handshaketest.Cluster
 	shard      *shard.Shard
-	assignment shard.Assignment
+	assignment directive.Assignment
 	index      uint64
 
 	packets map[netip.AddrPort]int
@@ -43,7 +46,7 @@ func newCluster(s *scenario.Scenario) *cluster {
 		clock:      clock.NewRuntime(),
 		keys:       handshaketest.New(gateways...),
 		shard:      shard.New(1),
-		assignment: shard.Assignment{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
+		assignment: directive.Assignment{Revision: 1, Terms: terms, Share: s.Share(), Devices: s.Devices()},
 		packets:    map[netip.AddrPort]int{},
 		reports:    map[checkin.DeviceID]int{},
 	}
@@ -61,7 +64,7 @@ func (c *cluster) Enroll(_ context.Context, devices []api.Applicant, _ func(int)
 	defer c.mutex.Unlock()
 	for _, a := range devices {
 		id := checkin.Place(a.Name, []shard.ID{1})
-		out := c.apply(shard.Entry{Order: &shard.Order{Enroll: []shard.Applicant{{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating}}}})
+		out := c.apply(shard.Entry{Order: &directive.Order{Enroll: []roster.Applicant{{ID: id, Name: a.Name, Kind: a.Kind, Rating: a.Rating}}}})
 		if out.Err != nil {
 			return nil, out.Err
 		}
@@ -99,7 +102,7 @@ func (c *cluster) serve(id checkin.DeviceID, body []byte) []byte {
 
 	out := c.apply(shard.Entry{CheckIns: shard.Batch(nil).Append(id, body)})
 	if len(out.Saved.Data) > 0 {
-		must(shard.ReadDeposit(out.Saved.Data, func(id checkin.DeviceID, _ *checkin.Report) { c.reports[id]++ }))
+		must(deposit.Read(out.Saved.Data, func(id checkin.DeviceID, _ *checkin.Report) { c.reports[id]++ }))
 	}
 	verdict, reply, _ := out.Answers.Next()
 	if verdict == shard.Stale {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"prearm/internal/core/filing"
 	"prearm/internal/core/format"
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/shard"
@@ -66,7 +67,7 @@ func stream(s *shard.Shard, take func([]byte)) {
 	take(appendRecord(nil, checkedState{crc32.ChecksumIEEE(state), state}))
 }
 
-func restore(from *piecewise.Reader, scratch shard.Scratch) (*shard.Shard, error) {
+func restore(from *piecewise.Reader, scratch filing.Scratch) (*shard.Shard, error) {
 	b, err := from.Rest()
 	if err != nil {
 		return nil, err

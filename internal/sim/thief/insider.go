@@ -17,7 +17,9 @@ import (
 	"prearm/api/client"
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -85,16 +87,16 @@ func (n *Node) BypassTheAPI(ctx context.Context, seen *Token) error {
 
 	home := n.homes[0]
 	group := topology.GroupID(home.ID.Shard())
-	junk := shard.Applicant{ID: checkin.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
-	suspension := shard.Suspension{Action: shard.Suspend, Device: home.ID}
-	place := shard.Place{Epoch: n.config.Epoch, LastTheft: n.config.Keys.LastTheft, Number: 1 << 60}
-	unaudited := fleet.Command{Change: &fleet.Ordering{Orders: []fleet.Order{{Shard: home.ID.Shard(), Order: shard.Order{Suspension: suspension}}}}}
+	junk := roster.Applicant{ID: checkin.Place("junk", []shard.ID{home.ID.Shard()}), Name: "junk", Kind: checkin.Battery, Rating: 1, PublicKey: handshaketest.UnusedKey("junk")}
+	suspension := directive.Suspension{Action: directive.Suspend, Device: home.ID}
+	place := directive.Place{Epoch: n.config.Epoch, LastTheft: n.config.Keys.LastTheft, Number: 1 << 60}
+	unaudited := fleet.Command{Change: &fleet.Ordering{Orders: []fleet.Order{{Shard: home.ID.Shard(), Order: directive.Order{Suspension: suspension}}}}}
 	squat := fleet.Command{Change: &fleet.Ordering{Claim: fleet.NewNames(map[string]fleet.NameKeys{"south": {fleet.KeyOf("a-new-home")}})}}
 	err = errors.Join(err,
-		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Enroll: shard.Applicants{junk}}),
-		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Suspension: suspension}),
-		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Revoke: []shard.Revoked{{Device: home.ID}}}),
-		n.askLeader(ctx, group, "shard/order", cbor.Marshal, shard.Order{Place: place, Revoke: []shard.Revoked{{Device: home.ID}}, Disown: true}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, directive.Order{Place: place, Enroll: roster.Applicants{junk}}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, directive.Order{Place: place, Suspension: suspension}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, directive.Order{Place: place, Revoke: []roster.Revoked{{Device: home.ID}}}),
+		n.askLeader(ctx, group, "shard/order", cbor.Marshal, directive.Order{Place: place, Revoke: []roster.Revoked{{Device: home.ID}}, Disown: true}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": unaudited, "Secret": seen.secret}),
 		n.askLeader(ctx, topology.Fleet, "api.suspend", json.Marshal, map[string]any{"Input": suspension}),
 		n.askLeader(ctx, topology.Fleet, "fleet.command", json.Marshal, map[string]any{"Command": fleet.Command{Change: &fleet.Founding{Config: forged}}, "Secret": seen.secret}),
