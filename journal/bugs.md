@@ -695,7 +695,7 @@ Each entry describes the code as it was at the time. Failures that are still not
 - **Symptom.** With no live meter, a cluster that started a day out and was then set showed its armed time on the wrong day for good.
 - **Cause and fix.** The fleet group kept a copy that nothing corrected. Now [shards keep it by era](settlement.md#availability).
 - **Missed because** the test of wrong clocks had a live meter, which showed the error at once.
-- **Kept out by** `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet` and `shard.TestAvailabilityIsInItsTrueHalfHourOnceTheClockIsRight`.
+- **Kept out by** `apiserver.TestArmedTimeMovesToItsTrueHalfHourWhenTheClocksAreSet` and `availability.TestAvailabilityIsInItsTrueHalfHourOnceTheClockIsRight`.
 
 ## Four more ways for a saved report to be called missing
 

@@ -22,7 +22,7 @@ same in both, and its row shows how much of each gain is the machine's mood: abo
 
 | found | change |
 |---|---|
-| A lookup in a Go map took 250 ns: two cache misses in turn, which a batch cannot overlap | A [flat table](../internal/core/shard/positions.go), whose slots are fetched 32 at a time |
+| A lookup in a Go map took 250 ns: two cache misses in turn, which a batch cannot overlap | A [flat table](../internal/core/roster/positions.go), whose slots are fetched 32 at a time |
 | Reading a number resliced the message. That stores a pointer, and the collector runs all through a storm | The reader keeps an offset |
 | Each entry was unpacked into fresh memory, and its block grew by doubling | Buffers are kept |
 | Pebble reserves 18 MB for each new log, and opens several in a storm | It reserves nothing. A disk would not have zeroed them, so **this gain is mostly the test's** |

@@ -102,7 +102,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [H70](bugs/H70-battery-resumes-gradually.md) | A slow meter underpays a battery | said | `device.TestABatteryWithASlowMeterSaysHowOldItsBaselineIs` | The baseline's age, and `old_baseline` |
 | [K92](bugs/K92-solar-panels-move-a-baseline.md) | Sunshine moves a baseline | said | `sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter` | `solar_baseline`, but only if the inverter shows its panels |
 | [B302](bugs/B302-armed-time-under-an-earlier-leader.md) | Armed time stays on the wrong day | said | `apiserver.TestArmedTimeFromBeforeEveryNodeRebootedSaysWhichClockItTrusted` | `clock` |
-| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | Old hours are paid at the month's mean | said | `shard.TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates` | `estimated` |
+| [K24](bugs/K24-a-home-is-paid-at-the-months-mean.md) | Old hours are paid at the month's mean | said | `earnings.TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates` | `estimated` |
 | [B402](bugs/B402-a-disowned-mover-is-still-paid.md) | Disowning an old mover deducts too much | said | `shard.TestDisowningAHomeThatMovedBeforeTheUpgradeIsSaidToBeEstimated` | `estimated` |
 | [C170](bugs/C170-offers-published-over-a-smaller-cover.md) | A loan is shown over its cover | said | `reserve.TestALoanThatMayBeOverASmallerCoverIsShownAsUnknown` | `loan_unknown` |
 | K10 | A dip seen only behind a cut passes 105% | said | `virtual.TestThePlansOfCutOffHomesAreSaidToBeAssumedIdle` | `assumed_idle` |

@@ -8,4 +8,4 @@ Fixed, by the change that had been taken back: an armed span keeps its sustain t
 - **Cause.** `armedProduct.meets` compares the products' own endurances, and `static` and `droop` have none. An armed span does not keep the contract's sustain time, and `FloorsQuery.add` does not send the declared one.
 - **What failed.** In 7a438614 an armed span kept its sustain time, and shards were told the one that was sold or declared. The first case then paid 1 Wh, and a tester found only [B1530](B1530-availability-from-before-the-upgrade-keeps-a-short-sustain.md).
   But with it `virtual.TestANodeWhoseLinkHasSlowedIsNotShownAsUnreachable` failed in two cases under order 1: a node was taken for dead for up to 1.5 s. The fix makes some messages between nodes longer, which probably only moved that test's timing. We did not trace it.
-- **Tests.** `fleet.TestShardsAreAskedAboutADeclaredSustainTime` and `shard.TestArmedTimeCountsOnlyForASustainTimeThatItLasts`. A span from before format 4 is taken to have had the sustain time that the fleet group's log has for it.
+- **Tests.** `fleet.TestShardsAreAskedAboutADeclaredSustainTime` and `availability.TestArmedTimeCountsOnlyForASustainTimeThatItLasts`. A span from before format 4 is taken to have had the sustain time that the fleet group's log has for it.

@@ -7,7 +7,7 @@
 - **Fix.** Each span of a shard's record says whether it was counted for droop. A read takes from the books the times for which static was sold, and in those a droop span counts as not known: zero. A declaration corrects it too.
   The other way round needs nothing, since the floor at the trigger is a lower bound under droop. The time before an entry is counted for the product that held before it, so a static block's last moments are not taken for droop.
 - **Tests.** `apiserver.TestAvailabilityGoesByTheProductThatTheBooksHaveAsSold` fails without the fix, with 747 W under both products. It parts the books from the shards by a declaration, not by a partition.
-  `shard.TestDroopPlansCountForNothingWhileTheBooksHaveStaticAsSold`, `shard.TestAProductThatChangesWithoutEndTakesFewSpansAndOverstatesNothing` and `fleet.TestStaticTimesFollowContractsBlocksAndDeclarations` are new.
+  `availability.TestDroopPlansCountForNothingWhileTheBooksHaveStaticAsSold`, `availability.TestAProductThatChangesWithoutEndTakesFewSpansAndOverstatesNothing` and `fleet.TestStaticTimesFollowContractsBlocksAndDeclarations` are new.
 - **Run again.** The tester's script, once, before this was merged with O123: 8.7 MW s, against a bound of 11.1. Six kept schedules with droop and a change pass under order 1.
 - **Cost.** The snapshot changed, and a read makes one more call to the fleet group. What is taken off a span is its highest floor, for the whole time that the shard had not heard. If the floor was lower then, the half hour is understated, and can be under an earlier answer by that difference.
   After eight spans in one half hour, the rest of its static time may count as zero. That bounds the record.

@@ -8,8 +8,8 @@
   The promise check met it with no shard cut off, by reading: with seed 624933914 an answer fell by 10 W as a droop block ended, while a region's floor was far under its highest. Every shard hears a few milliseconds late.
 - **Fix.** A droop span keeps up to 16 parts, finest where the floor moved and nearest the present (`shard/armedparts.go`). Static time is taken off at its own part's highest floor.
   The parts are dropped once two more droop spans have followed.
-- **Tests.** `shard.TestAvailabilityDoesNotFallWhenAShardHearsLateOfAStaticContract` failed before, and passes. `shard.TestLateNewsOfStaticNeverRaisesAvailabilityAndIsExactIfTheFloorSeldomMoves` is new.
-  `shard.TestAvailabilityDoesNotFallWhenLateNewsOfStaticMeetsARestlessFloor` was expected to fail. It now reads through the record, and passes.
+- **Tests.** `availability.TestAvailabilityDoesNotFallWhenAShardHearsLateOfAStaticContract` failed before, and passes. `availability.TestLateNewsOfStaticNeverRaisesAvailabilityAndIsExactIfTheFloorSeldomMoves` is new.
+  `availability.TestAvailabilityDoesNotFallWhenLateNewsOfStaticMeetsARestlessFloor` was expected to fail. It now reads through the record, and passes.
 - **What is left.** In 1,000 drawn half hours like those below, one shard's worst fall was 0.4% if it heard 5 minutes late, 0.007% at 10 s, and 0.001% at 1 s. The check's seed was not played again.
 - **Cost.** The snapshot changed. A droop span that static follows keeps up to about 200 bytes more, and each entry under droop compares 16 parts.
 - **What failed.** Three other fixes were built first. Each was played on 1,000 drawn half hours of one shard's record. The floor wobbled by 3%, and moved about every ten minutes to a level up to tenfold apart. Static was sold from the moment of the first answer, and the shard never heard.

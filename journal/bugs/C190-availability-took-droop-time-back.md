@@ -6,7 +6,7 @@
 - **Cause.** Static time inside a droop span is taken off at that span's highest floor. A droop span ran across static time if nothing was armed in it, or if the half hour already had eight spans.
   The books' ninth static time likewise took in the droop time before it.
 - **Fix.** Static that a shard has heard of always ends a droop span. Past the bound, now 32 spans, droop adds nothing. The books' sixteenth static time runs to the half hour's end from the moment that it begins.
-- **Tests.** `shard.TestAStaticBlockWithNothingArmedTakesNoDroopTimeBack`, `shard.TestAvailabilityNeverFallsHoweverOftenTheProductChanges` and `fleet.TestALaterStaticTimeTakesInNoTimeThatIsPast`. Each fails without the fix.
+- **Tests.** `availability.TestAStaticBlockWithNothingArmedTakesNoDroopTimeBack`, `availability.TestAvailabilityNeverFallsHoweverOftenTheProductChanges` and `fleet.TestALaterStaticTimeTakesInNoTimeThatIsPast`. Each fails without the fix.
 - **Run again.** The tester's two cases, once each: no answer fell, and they ended at 16.65 of 16.92 and 14.12 of 14.37 MW s.
 - **Cost.** After some 30 changes of product in one half hour, its later droop time counts as zero, which is still a lower bound. A product that changed that often without end would leave the record room for 11 months.
 - **What failed.** Nothing else was tried.

@@ -5,7 +5,7 @@
 - **Symptom.** A shard under droop had no quorum throughout a static block. Its half hour was rightly answered as 1,380 kJ, and an hour later as 1,080 kJ.
 - **Cause.** A droop span's parts were dropped once two more had followed with no news of static. This shard never had that news, so the block was then taken off at the span's highest floor.
 - **Fix.** A span in which nothing was armed for a time keeps its parts.
-- **Test.** `shard.TestAvailabilityDoesNotFallLongAfterAStaticBlockThatAShardMissed` fails without it.
+- **Test.** `availability.TestAvailabilityDoesNotFallLongAfterAStaticBlockThatAShardMissed` fails without it.
 - **Cost.** Up to about 200 bytes for each such span.
 - **What is left,** by reading. A block that is missed within one lease, or static that is declared afterwards, can still be taken off at the highest floor once the parts are dropped. That is C160.
 - **What failed.** Nothing else was tried.

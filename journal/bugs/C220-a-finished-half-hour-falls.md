@@ -5,9 +5,9 @@
 - **Symptom.** The nodes were 0.1 s ahead. A half hour's lowest floor was rightly answered as 1,000 W. Ten minutes after its end the floor fell to 100 W, and so did that answer. Its mean fell by 0.005%.
 - **Cause.** Spans end at the cluster's half hours. So the first 0.1 s of the next span truly lay in this half hour, and counted at that whole span's lowest floor.
 - **Fix.** A span also keeps the lowest floors of its first 1, 2, 4 … 64 s, and a part counts at that of the shortest which holds it. At first it kept only that of its first second.
-- **Tests.** `shard.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSlightlyAheadOfTheMeter` fails without it. `shard.TestAFallJustBeforeTheEndOfAHalfHourCountsThoughTheNodesAreAhead` guards the lower bound.
-  `shard.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSecondsAheadOfTheMeter` fails with the first second alone, and `shard.TestAHalfHourIsNeverOverstatedHoweverFarTheNodesAreAhead` tries offsets up to 70 s.
-  `shard.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreMinutesAheadOfTheMeter` was expected to fail. It now reads through the record, and passes.
+- **Tests.** `availability.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSlightlyAheadOfTheMeter` fails without it. `availability.TestAFallJustBeforeTheEndOfAHalfHourCountsThoughTheNodesAreAhead` guards the lower bound.
+  `availability.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreSecondsAheadOfTheMeter` fails with the first second alone, and `availability.TestAHalfHourIsNeverOverstatedHoweverFarTheNodesAreAhead` tries offsets up to 70 s.
+  `availability.TestAFinishedHalfHourDoesNotFallWhenTheNodesAreMinutesAheadOfTheMeter` was expected to fail. It now reads through the record, and passes.
 - **What is left.** With the nodes over 64 s ahead, the answer falls as before, during the next half hour. By reading, with less it can still fall just after the half hour's end, for a second or as long as the clocks differ.
   Also by reading, the mean can fall later, by at most the part of it that those seconds make up. Every answer is still a lower bound.
 - **Cost.** The snapshot changed, by 7 to 35 bytes for each span.

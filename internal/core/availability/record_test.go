@@ -59,7 +59,7 @@ func (r *armedRun) marks() (marks []armed.Sold) {
 // answer returns what a caller is told of a period, which is recorded first.
 func (r *armedRun) answer(period unit.UTC) armed.Revision {
 	q := Query{From: period, To: period, Clocks: timeline.Evidence{Ties: r.ties}, Sold: r.static}
-	r.record.Add(SumFloors(q, r.marks(), r.Record.Answer(&r.timeline, q, nil))[0], r.truth, nil)
+	r.record.Add(SumFloors(q, r.marks(), r.Answer(&r.timeline, q, nil))[0], r.truth, nil)
 	revisions := r.record.Of(period)
 	return revisions[len(revisions)-1]
 }

@@ -77,7 +77,7 @@ func TestTheRecordNeverOverstatesWhateverIsCorrected(t *testing.T) {
 					}
 				}
 				q := Query{From: start, To: start, Clocks: timeline.Evidence{Ties: r.ties}, Sold: r.static}
-				if r.record.Add(SumFloors(q, r.marks(), r.Record.Answer(&r.timeline, q, nil))[0], r.truth, nil); len(r.record) == 0 {
+				if r.record.Add(SumFloors(q, r.marks(), r.Answer(&r.timeline, q, nil))[0], r.truth, nil); len(r.record) == 0 {
 					return
 				}
 				got := r.record[len(r.record)-1]
