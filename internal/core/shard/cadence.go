@@ -62,7 +62,7 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 	}
 	// The wait may last until the silent homes' leases end, and then there is little time left to replan.
 	// A leaver takes each step of its move at a check-in, and its new region has nothing of it until the one after those.
-	if s.assignment.Awaiting && s.loans.fleetHandingOver || c.travel.presence == Leaving {
+	if s.assignment.Awaiting && s.loans.fleetHandingOver || c.travel.Presence() == moves.Leaving {
 		period = min(period, max(recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 	}
 	if s.keepsEarlier(a.Sent.Curve) {
