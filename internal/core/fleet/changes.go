@@ -5,6 +5,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/core/balance"
+	"prearm/internal/core/earnings"
 	"prearm/internal/core/format"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
@@ -82,8 +83,8 @@ type Advance struct {
 	MostGrowth map[string]unit.Watts `json:",omitempty"`
 	// Occupied is how far regions can grow into the part of Excess that is their own responses.
 	Occupied map[string]unit.Watts `json:",omitempty"`
-	// Spare names the regions that are first to give up their surplus for a late swap.
-	Spare []string `json:",omitempty"`
+	// Spare is the surplus that regions are first to give up for a late swap.
+	Spare map[string]unit.Watts `json:",omitempty"`
 	// Last says that no shard which was heard has more to free, so that any growth is worth ordering.
 	Last bool `json:",omitempty"`
 	// Absent, in place of all those, names the only shards that had yet to relearn their plans and shrink.
@@ -125,7 +126,7 @@ type Publish struct {
 // TimeZone sets the market's.
 type TimeZone struct {
 	Name   string `json:"TimeZone"`
-	Months shard.MonthOffsets
+	Months earnings.MonthOffsets
 }
 
 // Acknowledge says that the actor has seen an alarm.

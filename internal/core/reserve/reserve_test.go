@@ -7,7 +7,9 @@ import (
 
 	"prearm/api"
 	"prearm/api/topology"
+	"prearm/internal/core/directive"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/health"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -79,11 +81,11 @@ func TestNoMoreIsPublishedThanARegionMayBorrow(t *testing.T) {
 func TestOffersArePublishedOnlyUpToTheCoverOfASmallerShareThatTheBorrowerHasHeardOf(t *testing.T) {
 	config := halvingTheSouth()
 	for name, c := range map[string]struct {
-		assignment shard.Assignment
+		assignment directive.Assignment
 		held, want unit.Watts
 	}{
 		"it has heard":                 {config.Assignment(2), 20, 100},
-		"it has not heard":             {shard.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
+		"it has not heard":             {directive.Assignment{Revision: 1, Share: 800, Cover: 25}, 20, 150},
 		"it keeps a loan of old cover": {config.Assignment(2), 120, 120},
 	} {
 		south := offeredTwice(config, c.assignment, c.held)
@@ -132,7 +134,7 @@ func TestAnUnheardBorrowersOldLoanIsNotPublishedOverItsCover(t *testing.T) {
 		{Region: "north", Heard: true, Known: true, Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200, Returned: 200},
 		}}},
-		{Region: "south", Known: true, Summary: shard.Summary{Shard: 2, Assignment: shard.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
+		{Region: "south", Known: true, Summary: shard.Summary{Shard: 2, Assignment: directive.Assignment{Revision: 1, Share: 800}, Loans: []shard.Loan{
 			{Lender: 1, Borrower: 2, Lent: 200},
 		}}},
 	}, 1).Regions[1]
@@ -148,6 +150,29 @@ func TestAWithheldShareIsWarnedOf(t *testing.T) {
 	if !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "1.000 MW unarmed until shards [2 3]") }) {
 		t.Errorf("the warnings are %+v", c.Warnings)
 	}
+}
+
+func TestARegionThatWaitsForRoomIsWarnedOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		armed, earlier, before unit.Watts
+		owed                   bool
+		want                   string
+	}{
+		"in a late swap":                 {armed: 940, before: 1000, want: api.Degraded},
+		"with its earlier product":       {armed: 900, earlier: 90, before: 1000},
+		"with a full ceiling":            {armed: 970, before: 1000, owed: true},
+		"as it grows":                    {armed: 920, before: 900, want: api.Notice},
+		"a lease after it began to grow": {armed: 920, before: 900, owed: true, want: api.Degraded},
+	} {
+		var w health.Warnings
+		warnOfWaiting(&w, api.Region{Reserve: api.Reserve{Share: 1000, Ordered: 925, ShareLimit: c.before, Armed: c.armed, ArmedEarlier: c.earlier}}, c.owed)
+		if len(w) == 0 != (c.want == "") || len(w) > 0 && w[0].Severity != c.want {
+			t.Errorf("%s: got %+v, want %q", name, w, c.want)
+		}
+	}
+	config := halvingTheSouth()
+	config.Rollout.Due.Shares = map[string]unit.Watts{"north": 100 * unit.Megawatt}
+	says(t, capacityOf(config, nil, 1).Warnings, "region_waiting", "north has armed 0.000 MW of 100.000 MW")
 }
 
 func TestWarningsShowTheKilowattsOfASmallFleet(t *testing.T) {
@@ -170,7 +195,7 @@ func halvingTheSouth() *fleet.Config {
 }
 
 // offeredTwice returns the south as it is published, given what its last summary had.
-func offeredTwice(config *fleet.Config, assignment shard.Assignment, held unit.Watts) api.Region {
+func offeredTwice(config *fleet.Config, assignment directive.Assignment, held unit.Watts) api.Region {
 	return capacityOf(config, []Reading{
 		{Summary: shard.Summary{Shard: 1, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: max(60, held)}}}},
 		{Summary: shard.Summary{Shard: 2, Assignment: assignment, Loans: []shard.Loan{{Lender: 1, Borrower: 2, Lent: held}}}},
