@@ -83,6 +83,8 @@ type Envelope struct {
 	LeastSustain Seconds `json:"least_sustain_s" doc:"The shortest sustain time of a plan."`
 	Timed        Seconds `json:"timed_s,omitempty" doc:"The longest that a response may be made to last whatever frequency does."`
 	SlowRestore  bool    `json:"slow_restore,omitempty" doc:"After a release, load comes back over 75 s and not 45."`
+
+	Continuous plan.ContinuousProduct `json:"continuous,omitempty" doc:"The continuous product that a battery may be asked for. Only a widening names one."`
 }
 
 // EnvelopeOf returns a fleet's envelope, for a device with the given fallback.
@@ -90,6 +92,7 @@ func EnvelopeOf(e plan.Envelope, fallback plan.Curve) Envelope {
 	return Envelope{
 		Side: e.Side, Trigger: e.Trigger, Fallback: fallback.Watts, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: InSeconds(e.Timed),
 		Lease: InSeconds(e.Lease), Hold: InSeconds(e.Hold), Silence: InSeconds(e.Silence), LeastSustain: InSeconds(e.LeastSustain),
+		Continuous: e.Continuous,
 	}
 }
 
@@ -98,6 +101,7 @@ func (e Envelope) Plan() plan.Envelope {
 	return plan.Envelope{
 		Side: e.Side, Trigger: e.Trigger, Fallback: e.Fallback, Jump: e.Jump, SlowRestore: e.SlowRestore, Timed: e.Timed.Duration(),
 		Lease: e.Lease.Duration(), Hold: e.Hold.Duration(), Silence: e.Silence.Duration(), LeastSustain: e.LeastSustain.Duration(),
+		Continuous: e.Continuous,
 	}
 }
 

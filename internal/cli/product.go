@@ -87,6 +87,13 @@ Upgrade the homes' agents before you allow such a product.`,
 		}
 		before, wider := present.Envelope.Plan(), plan.Envelope{LeastSustain: contract.MaxSustain}
 		for _, name := range args {
+			if p, is := plan.ContinuousNamed(strings.ToLower(name)); is {
+				if wider.Continuous != 0 && wider.Continuous != p {
+					return fmt.Errorf("a fleet sells one continuous product: name %v or %v", wider.Continuous, p)
+				}
+				wider.Continuous = p
+				continue
+			}
 			p, err := loadProduct(name)
 			if err != nil {
 				return err

@@ -70,16 +70,27 @@ func (s *State) widen(signed warrant.Signed) (string, *Refusal) {
 		return "", nil
 	case w.Issued.Sub(s.Time).Abs() > time.Hour || last != nil && w.Issued <= last.Issued:
 		return "", refuse(Conflict, "it is dated %v, which is far from now, or before the last widening: set this machine's clock, and try again", w.Issued)
+	case last != nil && last.Continuous != 0 && w.Continuous != 0 && w.Continuous != last.Continuous:
+		return "", refuse(Conflict, "%v was allowed at %v, and a fleet sells one continuous product: leave %v out", last.Continuous, last.Issued, w.Continuous)
 	case last != nil && last.Apply(e) != e:
 		return "", refuse(Conflict, "it leaves out what was allowed at %v, and homes cannot be narrowed: name those products too", last.Issued)
 	case e.Band().Release() >= nominal:
 		return "", refuse(Invalid, "a trigger of %v is no dip on this fleet's %g Hz grid", e.Trigger, nominal.Hz())
 	}
+	if w.Continuous != 0 {
+		if err := contract.CheckContinuous(w.Continuous, e); err != nil {
+			return "", refuse(Invalid, "%v", err)
+		}
+	}
 	s.Config = s.Config.next()
 	s.Config.Widening = &Widening{w, signed, last.withEarlier()}
 	s.Config.Rollout.Revision++
 	s.watch(s.Time)
-	return fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Side.Frequency(e.Trigger), e.LeastSustain, e.LongestSustain(), e.Timed), nil
+	action := fmt.Sprintf("widened the homes' envelope to a trigger of %v, sustain times of %v to %v, and timed responses of %v", e.Side.Frequency(e.Trigger), e.LeastSustain, e.LongestSustain(), e.Timed)
+	if e.Continuous != 0 {
+		action += fmt.Sprintf(", and allowed %v", e.Continuous)
+	}
+	return action, nil
 }
 
 // watch tells the books how to find events from a time on, by the envelope and the schedule.

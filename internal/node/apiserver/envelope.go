@@ -44,6 +44,9 @@ func envelopeOf(config *fleet.Config) api.FleetEnvelope {
 			e.Presets = append(e.Presets, p.String())
 		}
 	}
+	if p := e.Envelope.Continuous; p != 0 {
+		e.Presets = append(e.Presets, p.String())
+	}
 	return e
 }
 
