@@ -16,7 +16,7 @@ type Month struct {
 	Events   []MonthEvent  `json:"events" doc:"Those that began in it."`
 	Earlier  []MonthEvent  `json:"earlier_events,omitempty" doc:"Those that ran into it. They bear on its pay factors, but their energy is in the month before."`
 
-	Revenue []Revenue `json:"revenue,omitempty" doc:"By region, product and currency. Left out if no sale has a price."`
+	Revenue []Revenue `json:"revenue,omitempty" doc:"By region, product and currency. Left out if no sale has a price, and no continuous product was sold. That has no other figures here."`
 	Totals  []Revenue `json:"revenue_totals,omitempty" doc:"By currency."`
 	Days    []Revenue `json:"revenue_days,omitempty" doc:"By region, day, product and currency."`
 }
@@ -31,7 +31,7 @@ type Revenue struct {
 	Revenue  string   `json:"revenue,omitempty" doc:"What was payable, at its prices. Cover has the prices of the sales that it made good."`
 	Cut      string   `json:"cut,omitempty" doc:"The aggregator's part."`
 	Homes    string   `json:"homes,omitempty" doc:"The rest."`
-	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"A statement is not closed; the amount rests on an estimate; it leaves out hours whose pay is not known; or there is no price."`
+	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"A statement is not closed, or tallies may still come; the amount rests on an estimate; it leaves out hours whose pay is not known; or there is no price."`
 }
 
 // Earnings are one device's in one of the market's months, so far.

@@ -12,6 +12,7 @@ import (
 type TallyRecord struct {
 	From       time.Time        `json:"from"`
 	Device     checkin.DeviceID `json:"device"`
+	Name       string           `json:"name"`
 	Region     string           `json:"region"`
 	Status     string           `json:"status" enum:"reported,missing,unplaced"`
 	Length     int              `json:"length_s" doc:"The time that its tallies cover."`

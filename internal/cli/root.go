@@ -17,7 +17,7 @@ func rootCommand() *cobra.Command {
 	command.AddSection(root, "Running the reserve", statusCommand(), alarmsCommand(), feedCommand(), historyCommand(), timeZoneCommand(),
 		forecastCommand(), contractCommand(), disarmCommand(), armCommand(), productCommand(), envelopeCommand(), regionCommand(), customerCommand(), deviceCommand(), keysCommand())
 	command.AddSection(root, "Getting paid", prequalifyCommand(), telemetryCommand(),
-		meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), payCommand())
+		meterCommand(), clockCommand(), eventsCommand(), settleCommand(), straysCommand(), availabilityCommand(), quartersCommand(), payCommand())
 	root.AddCommand(inheritCommand())
 	return root
 }

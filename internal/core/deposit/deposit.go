@@ -114,9 +114,16 @@ const (
 	TallyMinutes = -1 << 40
 	// OfferMinutes takes the place of TallyMinutes, for offers.
 	OfferMinutes = 2 * TallyMinutes
+	// RecordMinutes, LogMinutes and WeightMinutes do so for a continuous product's books, whose deposits begin with TalliesMark too.
+	RecordMinutes, LogMinutes, WeightMinutes = 3 * TallyMinutes, 4 * TallyMinutes, 5 * TallyMinutes
 	// TalliesKept is how much longer than reports they are kept, at least: 13 months, besides the one that is running.
 	TalliesKept = 14 * 31 * 24 * time.Hour
 )
 
 // HasReports reports whether a deposit is of reports, and not of tallies.
 func HasReports(deposit []byte) bool { return !bytes.HasPrefix(deposit, []byte(TalliesMark)) }
+
+// HasRecords reports whether a deposit with the given keys has a continuous product's tallies, which are exported as reports are.
+func HasRecords(minutes []int64) bool {
+	return len(minutes) > 0 && RecordMinutes <= minutes[0] && minutes[0] < OfferMinutes
+}

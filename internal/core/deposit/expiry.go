@@ -2,6 +2,7 @@ package deposit
 
 import (
 	"prearm/internal/core/timeline"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -16,7 +17,11 @@ type Expiry struct {
 // Minutes returns the ranges of the index that have expired, both ends included.
 func (e Expiry) Minutes() [][2]int64 {
 	tallied := e.Dated - int64(TalliesKept.Minutes())
-	return [][2]int64{{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}, {TallyMinutes, TallyMinutes + tallied}, {OfferMinutes, OfferMinutes + tallied}}
+	return [][2]int64{
+		{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}, {TallyMinutes, TallyMinutes + tallied}, {OfferMinutes, OfferMinutes + tallied},
+		// A tally's key is the start of its quarter-hour, all of which must have passed.
+		{RecordMinutes, RecordMinutes + e.Dated - int64(plan.Quarter.Minutes())}, {LogMinutes, LogMinutes + tallied}, {WeightMinutes, WeightMinutes + tallied},
+	}
 }
 
 // Keeping returns the Expiry that also keeps everything from a minute on.

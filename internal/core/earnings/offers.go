@@ -49,11 +49,19 @@ func (o Offer) Page(first, count int) Offer {
 
 // offer returns a tally as each home's mean watts, with no times.
 func (t *tally) offer() Offer {
-	o := Offer{Seconds: min(max(int64(t.to.Time-t.from.Time+500)/1000, 1), 3600)}
+	seconds := min(max(int64(t.to.Time-t.from.Time+500)/1000, 1), 3600)
 	var watts []int64
 	for place, joules := range t.joules(roster.MaxMembers) {
-		watts = append(append(watts, make([]int64, place-len(watts))...), (joules+o.Seconds/2)/o.Seconds)
-		o.Total, o.Width = o.Total+watts[place], max(o.Width, (bits.Len64(uint64(watts[place]))+7)/8)
+		watts = append(append(watts, make([]int64, place-len(watts))...), (joules+seconds/2)/seconds)
+	}
+	return OfferOf(watts, seconds)
+}
+
+// OfferOf returns the offer, with no times, in which each home had some watts for so many seconds.
+func OfferOf(watts []int64, seconds int64) Offer {
+	o := Offer{Seconds: seconds}
+	for _, w := range watts {
+		o.Total, o.Width = o.Total+w, max(o.Width, (bits.Len64(uint64(w))+7)/8)
 	}
 	o.Figures = make([]byte, 0, len(watts)*o.Width)
 	for _, w := range watts {
@@ -92,6 +100,8 @@ type OffersQuery struct {
 	Clocks   timeline.Evidence
 	Forfeits []Forfeit
 	Device   checkin.DeviceID
+	// Continuous asks for the weights by which a continuous product's money is divided.
+	Continuous bool `cbor:",omitempty"`
 	// Through goes with Count, and is that of an earlier answer. Only the offers that were filed by then are given.
 	Through      uint64
 	First, Count int
@@ -117,8 +127,8 @@ type OffersReader struct {
 	forfeited [][]int
 }
 
-// BeginOffers returns a reader that has the offers which are not yet in the history.
-func (l *Record) BeginOffers(q OffersQuery, log *logbook.Book, members *roster.Roster) *OffersReader {
+// NewOffersReader returns a reader that has no offers yet.
+func NewOffersReader(q OffersQuery, log *logbook.Book, members *roster.Roster) *OffersReader {
 	t := log.AsOf(log.Index)
 	r := &OffersReader{Offers: Offers{Through: log.Index, Enrolled: members.Len()}, query: q, times: t.Map(q.Clocks)}
 	r.findUnpaid(members)
@@ -130,14 +140,35 @@ func (l *Record) BeginOffers(q OffersQuery, log *logbook.Book, members *roster.R
 	}
 	if q.Count > 0 {
 		r.Through = min(q.Through, log.Index)
+	}
+	return r
+}
+
+// Times returns what dates the offers.
+func (r *OffersReader) Times() *timeline.Map { return r.times }
+
+// AddRecent adds an offer that is not yet filed, given with all homes' figures. A query with a Count has had those already.
+func (r *OffersReader) AddRecent(from, to checkin.Moment, all Offer) {
+	count := r.query.Count
+	if r.query.Device == 0 {
+		count = r.Enrolled
+	}
+	r.Recent = r.add(r.Recent, &tally{from: from, to: to}, all, count)
+}
+
+// AddFiled adds an offer from the history, given with all homes' figures.
+func (r *OffersReader) AddFiled(from, to checkin.Moment, all Offer) {
+	r.Filed = r.add(r.Filed, &tally{from: from, to: to}, all, r.query.Count)
+}
+
+// BeginOffers returns a reader that has the offers which are not yet in the history.
+func (l *Record) BeginOffers(q OffersQuery, log *logbook.Book, members *roster.Roster) *OffersReader {
+	r := NewOffersReader(q, log, members)
+	if q.Count > 0 {
 		return r
 	}
-	count := r.query.Count
-	if q.Device == 0 {
-		count = members.Len()
-	}
 	for _, t := range slices.Concat(l.offers.ended, l.offers.running) {
-		r.Recent = r.add(r.Recent, &t, t.offer(), count)
+		r.AddRecent(t.from, t.to, t.offer())
 	}
 	if n := len(r.Recent); n > 0 && q.To.Sub(r.Recent[n-1].To) < 2*HeldInterval {
 		r.Recent[n-1].lastUntil(q.To) // the last look stands until the next
@@ -180,8 +211,8 @@ func (r *OffersReader) Minutes() [][2]int64 {
 func (r *OffersReader) Add(data []byte) error {
 	in := wire.NewReader(bytes.TrimPrefix(data, []byte(deposit.OffersMark)))
 	for in.More() {
-		t := tally{from: checkin.ReadMoment(&in), to: checkin.ReadMoment(&in)}
-		r.Filed = r.add(r.Filed, &t, Offer{Seconds: int64(in.UpTo(3600)), Total: int64(in.Uint()), Width: int(in.UpTo(8)), Figures: in.Bytes()}, r.query.Count)
+		from, to := checkin.ReadMoment(&in), checkin.ReadMoment(&in)
+		r.AddFiled(from, to, Offer{Seconds: int64(in.UpTo(3600)), Total: int64(in.Uint()), Width: int(in.UpTo(8)), Figures: in.Bytes()})
 	}
 	return in.End()
 }

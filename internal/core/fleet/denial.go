@@ -21,6 +21,10 @@ type Deny struct {
 
 // post is [Books.measure], for whoever sent the command.
 func (s *State) post(x *Measure, c *Command) (string, *Refusal) {
+	if refusal := s.Almanac.refuseIfFull(); refusal != nil && x.MustAgree {
+		return "", refusal
+	}
+	defer s.tapMeter()()
 	before := s.Meter.LastID
 	action, refusal := s.measure(x, s.Time, s.Config.Envelope.Side)
 	if token, _ := s.Config.Authorize(c.Bearer, Meter, s.Time); token.Role == Meter {

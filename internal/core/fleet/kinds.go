@@ -114,6 +114,7 @@ var kinds = []anyKind{
 		do: plainly(func(s *State, x *Retain) (string, *Refusal) { return s.retain(x.Period) }),
 	},
 	kind[FileEarnings]{under: "FileEarnings", anyOrder: true, do: quietly((*State).fileEarnings)},
+	kind[FileAlmanac]{under: "FileAlmanac", do: quietly((*State).fileAlmanac)},
 	kind[Expire]{under: "Expire", config: true, anyOrder: true, do: plainly((*State).expire)},
 
 	// Devices
@@ -146,6 +147,7 @@ func (*Division) isChange()     {}
 func (*Exclude) isChange()      {}
 func (*Expire) isChange()       {}
 func (*Extension) isChange()    {}
+func (*FileAlmanac) isChange()  {}
 func (*FileEarnings) isChange() {}
 func (*Founding) isChange()     {}
 func (*Grant) isChange()        {}

@@ -47,6 +47,13 @@ func (s *Second) Add(o Second) {
 type Minute struct {
 	From    checkin.Moment
 	Seconds [60]Second
+	// Blind has a bit for each second in which homes may have given power that the shard could not count.
+	Blind uint64
+}
+
+// At returns the time of one of its seconds.
+func (m *Minute) At(second int) checkin.Moment {
+	return checkin.Moment{Era: m.From.Era, Time: m.From.Time + 1000*unit.UTC(second)}
 }
 
 // A Log is one shard's minutes that are still open, in the order in which they were opened. It is replicated.
@@ -57,6 +64,13 @@ type Cursor = checkin.Moment
 
 // second returns the place of a time, or nil if there is no room for it.
 func (l *Log) second(era checkin.Era, t unit.UTC) *Second {
+	if m := l.minute(era, t); m != nil {
+		return &m.Seconds[t%60_000/1000]
+	}
+	return nil
+}
+
+func (l *Log) minute(era checkin.Era, t unit.UTC) *Minute {
 	from := checkin.Moment{Era: era, Time: t - t%60_000}
 	i := len(l.Open) - 1
 	for i >= 0 && l.Open[i].From != from {
@@ -68,7 +82,7 @@ func (l *Log) second(era checkin.Era, t unit.UTC) *Second {
 		}
 		i, l.Open = len(l.Open), append(l.Open, Minute{From: from})
 	}
-	return &l.Open[i].Seconds[t%60_000/1000]
+	return &l.Open[i]
 }
 
 // Add counts a home's trace, and each of its seconds at most once. It believes the home as far as its rating
@@ -102,6 +116,15 @@ func (l *Log) NoteArmed(since unit.UTC, now checkin.Moment, floor unit.Watts) {
 	}
 }
 
+// NoteBlind marks a time in which the shard had no entry, and cannot say what its floor was.
+func (l *Log) NoteBlind(since checkin.Moment, length time.Duration) {
+	for at := since.Time - since.Time%1000 + 1000; at <= since.Time.Add(length); at += 1000 {
+		if m := l.minute(since.Era, at); m != nil {
+			m.Blind |= 1 << (at % 60_000 / 1000)
+		}
+	}
+}
+
 // Close removes and returns the minutes that can take no more. If the clock has jumped, a later minute may have the same time.
 func (l *Log) Close(now checkin.Moment) (closed []Minute) {
 	over := func(m *Minute) bool {
@@ -122,7 +145,7 @@ func (l *Log) Close(now checkin.Moment) (closed []Minute) {
 // AppendMinutes appends the encoded minutes to b. Each second is its difference from the one before.
 func AppendMinutes(b []byte, minutes []Minute) []byte {
 	return wire.List(b, minutes, func(b []byte, m Minute) []byte {
-		b = wire.Uint(wire.Uint(b, m.From.Era), m.From.Time/60_000)
+		b = wire.Uint(wire.Uint(wire.Uint(b, m.From.Era), m.From.Time/60_000), m.Blind)
 		var last Second
 		for _, s := range m.Seconds {
 			b = wire.Int(wire.Int(wire.Int(wire.Int(b, s.Draw-last.Draw), s.Baseline-last.Baseline), s.Covered-last.Covered), s.Armed-last.Armed)
@@ -136,6 +159,7 @@ func AppendMinutes(b []byte, minutes []Minute) []byte {
 func ReadMinutes(r *wire.Reader) []Minute {
 	return wire.ReadList(r, func(r *wire.Reader) (m Minute) {
 		m.From = checkin.Moment{Era: checkin.Era(r.UpTo(math.MaxUint32)), Time: unit.UTC(r.UpTo(uint64(unit.LastUTC/60_000))) * 60_000}
+		m.Blind = r.Uint()
 		var sum Second
 		for i := range m.Seconds {
 			sum.Add(Second{unit.Watts(r.Int()), unit.Watts(r.Int()), unit.Watts(r.Int()), unit.Watts(r.Int())})

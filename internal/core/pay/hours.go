@@ -15,6 +15,7 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 const millisPerHour = int64(time.Hour / time.Millisecond)
@@ -26,6 +27,10 @@ type Reckoning struct {
 	// Each region has a rate for each of the stretches.
 	stretches stretches
 	events    []fleet.Case
+	// step is the longest time that one pot of money is for.
+	step time.Duration
+	// openFrom, unless zero, is the start of the first step whose homes may yet send what it is divided by.
+	openFrom unit.UTC
 }
 
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
@@ -53,7 +58,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		}
 		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
 	}
-	return Reckoning{m, rates, all, books.Events}
+	return Reckoning{Month: m, Rates: rates, stretches: all, events: books.Events, step: time.Hour}
 }
 
 // hour adds up a region's figures in the stretches of one hour.

@@ -126,18 +126,18 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 	all, prices := make([]Takings, len(r.Regions)), make(till)
 	for n := range r.stretches {
 		s := &r.stretches[n]
-		hour := int(s.From.Sub(r.stretches[0].From) / time.Hour)
-		day, start := s.From.Time().In(zone).Format(time.DateOnly), r.stretches[0].From.Add(time.Duration(hour)*time.Hour)
-		lacking, open := sync.OnceValue(func() map[pool]*lack { return r.lacking(s, prices) }), r.openIn(settlement.Span{From: start, To: start.Add(time.Hour)})
+		step := int(s.From.Sub(r.stretches[0].From) / r.step)
+		day, start := s.From.Time().In(zone).Format(time.DateOnly), r.stretches[0].From.Add(time.Duration(step)*r.step)
+		lacking, open := sync.OnceValue(func() map[pool]*lack { return r.lacking(s, prices) }), r.openIn(settlement.Span{From: start, To: start.Add(r.step)})
 		for i, region := range r.Regions {
 			if only != nil && !slices.Contains(only, region.Region) {
 				continue
 			}
-			sale, rate, row := s.sale.SaleOf(region.Region), r.Rates[region.Region][n], &r.Hours[hour*len(r.Regions)+i]
+			sale, rate := s.sale.SaleOf(region.Region), r.Rates[region.Region][n]
 			if sale.Watts == 0 && (s.known() || rate.Held == 0) {
 				continue
 			}
-			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(row.Estimated || row.CoverAssumed || sale.PayAssumed, Estimated)
+			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(r.estimated(step, i) || sale.PayAssumed, Estimated)
 			own := portion(rate.Payable, min(s.held[i], s.sold(region.Region)), s.counted[i])
 			if sale.Watts > 0 {
 				prices.ring(earned, sale, own)
@@ -150,10 +150,16 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 					earned.add(currency, scale(c.motes, rate.Payable-own, lack.wattMillis), portion(rate.Payable-own, c.wattMillis, lack.wattMillis))
 				}
 			}
-			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, nil}, start, day, earned, caveats)
+			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, nil}, start, day, cmp.Or(s.continuous.String(), sale.Product.String()), earned, caveats)
 		}
 	}
 	return all
+}
+
+// estimated reports whether a region's figures for an hour are. A continuous product has none.
+func (r *Reckoning) estimated(hour, region int) bool {
+	i := hour*len(r.Regions) + region
+	return i < len(r.Hours) && (r.Hours[i].Estimated || r.Hours[i].CoverAssumed)
 }
 
 func flag(is bool, c Caveats) Caveats {
@@ -181,14 +187,15 @@ func (r *Reckoning) lacking(s *stretch, prices till) map[pool]*lack {
 	return lacking
 }
 
-// openIn says whether a statement that bears on an hour may still change.
-func (r *Reckoning) openIn(hour settlement.Span) Caveats {
-	return flag(slices.ContainsFunc(eventsIn(r.events, hour), func(c *fleet.Case) bool { return !c.Event.Closed }), Open)
+// openIn says whether a statement that bears on a step may still change, or tallies may still come.
+func (r *Reckoning) openIn(step settlement.Span) Caveats {
+	awaited := r.openFrom != 0 && step.From >= r.openFrom
+	return flag(awaited || slices.ContainsFunc(eventsIn(r.events, step), func(c *fleet.Case) bool { return !c.Event.Closed }), Open)
 }
 
-// add takes the next stretch of an hour.
-func (t *Takings) add(next pot, hour unit.UTC, day string, earned purse, caveats Caveats) {
-	if n := len(t.pots); n > 0 && t.pots[n-1].To == next.From && next.From > hour && t.pots[n-1].sale == next.sale {
+// add takes the next stretch of a step.
+func (t *Takings) add(next pot, step unit.UTC, day, product string, earned purse, caveats Caveats) {
+	if n := len(t.pots); n > 0 && t.pots[n-1].To == next.From && next.From > step && t.pots[n-1].sale == next.sale {
 		last := &t.pots[n-1]
 		last.To, last.held, last.paid = next.To, last.held+next.held, last.paid+next.paid
 	} else {
@@ -197,7 +204,7 @@ func (t *Takings) add(next pot, hour unit.UTC, day string, earned purse, caveats
 	}
 	nets := t.pots[len(t.pots)-1].nets
 	for _, currency := range slices.Sorted(maps.Keys(earned)) {
-		place, c := t.lineOf(next.sale, day, currency), earned[currency]
+		place, c := t.lineOf(next.sale.Region, day, product, currency), earned[currency]
 		line, net := t.Lines[place], scale(c.motes, int64(contract.WholeCut-next.sale.Cut), contract.WholeCut)
 		line.gross.Add(&line.gross, c.motes)
 		line.net.Add(&line.net, net)
@@ -206,14 +213,13 @@ func (t *Takings) add(next pot, hour unit.UTC, day string, earned purse, caveats
 	}
 }
 
-func (t *Takings) lineOf(sale sales.Sale, day, currency string) int {
-	product := sale.Product.String()
+func (t *Takings) lineOf(region, day, product, currency string) int {
 	for i := len(t.Lines) - 1; i >= 0 && t.Lines[i].Day == day; i-- {
 		if t.Lines[i].Product == product && t.Lines[i].Currency == currency {
 			return i
 		}
 	}
-	t.Lines = append(t.Lines, &Line{Region: sale.Region, Day: day, Product: product, Currency: currency, decimals: decimalsOf(currency)})
+	t.Lines = append(t.Lines, &Line{Region: region, Day: day, Product: product, Currency: currency, decimals: decimalsOf(currency)})
 	return len(t.Lines) - 1
 }
 

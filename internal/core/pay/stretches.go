@@ -11,6 +11,7 @@ import (
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -18,6 +19,8 @@ import (
 type stretch struct {
 	settlement.Span
 	sale sales.Stretch
+	// continuous, unless zero, is the product of all its sales.
+	continuous plan.ContinuousProduct
 	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
 	held, counted []int64
 	// doubt is how much of a region's counted time depends on covers that are only assumed.

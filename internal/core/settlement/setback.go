@@ -88,5 +88,6 @@ func (s setBack) apply(m *Meter, clock timeline.RunID) {
 	for _, posted := range samples.spans() {
 		m.noteRun(run, posted)
 	}
+	m.tell(samples)
 	m.review(append(m.know(samples), vacated), samples)
 }

@@ -129,6 +129,8 @@ type parcel struct {
 	held, sent plan.Plan
 	// epoch is the one in which it was packed, or zero if that was in the previous format.
 	epoch uint64
+	// paidUntil, unless zero, is how far its tallies of a continuous product have counted.
+	paidUntil unit.UTC
 }
 
 // pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
@@ -137,12 +139,16 @@ func (s *Shard) pack(position int) []byte {
 	m.Earliest, _ = m.Told(&s.log.Timeline)
 	c.filing.Shift(-s.ledger.Now.Slow, -s.log.Age)
 	p := parcel{member: m, contact: c, label: s.roster.Label(position), held: a.Held.Plan, sent: a.Sent.Plan, epoch: s.assignment.Epoch}
+	p.paidUntil = s.quarters.PaidUntil(position)
 	return p.pack(s.Stubs())
 }
 
 func (p *parcel) pack(stubs *filing.StubStore) []byte {
 	b := appendContact(roster.AppendMember(nil, p.member), &p.contact, p.label, stubs)
-	return wire.Uint(checkin.AppendPlan(checkin.AppendPlan(b, p.held), p.sent), p.epoch)
+	if b = wire.Uint(checkin.AppendPlan(checkin.AppendPlan(b, p.held), p.sent), p.epoch); p.paidUntil != 0 {
+		b = wire.Uint(b, p.paidUntil)
+	}
+	return b
 }
 
 func unpack(packed []byte) (parcel, error) {
@@ -151,6 +157,9 @@ func unpack(packed []byte) (parcel, error) {
 	p.contact, p.held, p.sent = readContact(&r, &p.label, &p.stubs), checkin.ReadPlan(&r), checkin.ReadPlan(&r)
 	if r.More() {
 		p.epoch = r.Uint()
+	}
+	if r.More() {
+		p.paidUntil = unit.UTC(r.UpTo(uint64(unit.LastUTC)))
 	}
 	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
 		r.Fail()
@@ -188,6 +197,7 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	s.setRemoved(i, c.about.removed)
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
+	s.quarters.Adopt(i, p.paidUntil, &s.log)
 	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))
 	s.stays.Arrive(m.ID, &c.travel, s.log.Index, at)
 }

@@ -7,7 +7,6 @@ import (
 
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
 
@@ -15,21 +14,10 @@ import (
 const FullPage = 32 << 10
 
 // A Page is the tallies that a shard has saved since its last deposit of them. It is part of the replicated state until then.
-type Page struct {
-	Data []byte
-	// From and To span its tallies, as their devices dated them.
-	From, To unit.UTC
-}
+type Page struct{ Data []byte }
 
 // Add saves one request's tallies. A copy of one that was saved before takes room, and changes no record.
 func (p *Page) Add(id checkin.DeviceID, tallies []checkin.Tally) {
-	for i := range tallies {
-		t := &tallies[i]
-		if i == 0 && len(p.Data) == 0 {
-			p.From, p.To = t.From.Time, t.End()
-		}
-		p.From, p.To = min(p.From, t.From.Time), max(p.To, t.End())
-	}
 	if len(tallies) > 0 {
 		p.Data = checkin.AppendTallies(wire.Fixed(p.Data, id), tallies)
 	}

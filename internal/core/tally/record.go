@@ -36,8 +36,8 @@ type Record struct {
 type Home struct {
 	ID     checkin.DeviceID
 	Rating unit.Watts
-	// Held says that, by its shard's ledger, it held a share at some time in the quarter-hour.
-	Held bool
+	// Held says whether, by its shard's ledger, it held a share at a time in the quarter-hour.
+	Held Fit
 }
 
 // A Locator returns the earliest and the latest true time that one of the cluster's can stand for.
@@ -60,16 +60,45 @@ func NewQuarter(t unit.UTC, locate Locator) *Quarter {
 	return &Quarter{from, from.Add(plan.Quarter), locate, map[checkin.DeviceID][]checkin.Tally{}, map[checkin.DeviceID]bool{}}
 }
 
-// Add takes a saved tally, unless it is surely of another time (promise 10).
-func (q *Quarter) Add(id checkin.DeviceID, t checkin.Tally) {
-	from, latest := q.locate(t.From)
-	to := latest.Add(t.Length)
+// A Fit says how a time of the cluster's lies to a quarter-hour.
+type Fit uint8
+
+// The fits, from the loosest.
+const (
+	Outside Fit = iota
+	Perhaps
+	Within
+)
+
+// Fit places a time. One that the clocks leave open by over a day is perhaps in the quarter-hour that it names, and in no other:
+// otherwise one such tally would cast doubt on every record that its home has.
+func (q *Quarter) Fit(start checkin.Moment, length time.Duration) Fit {
+	from, latest := q.locate(start)
+	if latest > from.Add(24*time.Hour) {
+		if plan.QuarterOf(start.Time) == q.from {
+			return Perhaps
+		}
+		return Outside
+	}
+	to := latest.Add(length)
 	middle := plan.QuarterOf(from + (to-from)/2) // so that a short tally at an edge is in one quarter-hour only
 	switch fits := from >= middle.Add(-Tolerance) && to <= middle.Add(plan.Quarter+Tolerance); {
 	case fits && middle == q.from:
-		q.placed[id] = append(q.placed[id], t)
+		return Within
 	case !fits && from < q.to && to > q.from:
+		return Perhaps
+	}
+	return Outside
+}
+
+// Add takes a saved tally, unless it is surely of another time (promise 10).
+func (q *Quarter) Add(id checkin.DeviceID, t checkin.Tally) {
+	switch q.Fit(t.From, t.Length) {
+	case Within:
+		q.placed[id] = append(q.placed[id], t)
+	case Perhaps:
 		q.unplaced[id] = true
+	case Outside:
 	}
 }
 
@@ -77,9 +106,9 @@ func (q *Quarter) Add(id checkin.DeviceID, t checkin.Tally) {
 func (q *Quarter) Record(h Home) (_ Record, found bool) {
 	r, tallies := Record{Device: h.ID, Status: Reported}, q.placed[h.ID]
 	switch {
-	case q.unplaced[h.ID]:
+	case q.unplaced[h.ID], len(tallies) == 0 && h.Held == Perhaps:
 		r.Status = Unplaced
-	case len(tallies) == 0 && !h.Held:
+	case len(tallies) == 0 && h.Held == Outside:
 		return Record{}, false
 	case len(tallies) == 0:
 		r.Status = Missing

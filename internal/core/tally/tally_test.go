@@ -27,24 +27,27 @@ func TestEachHomeHasOneRecordInAQuarterHour(t *testing.T) {
 	for name, c := range map[string]struct {
 		tallies []checkin.Tally
 		locate  Locator
-		held    bool
+		held    Fit
 		want    Status
 		up      unit.Watts
 	}{
-		"one tally":                     {[]checkin.Tally{whole, at(2, quarter, quarter, 9)}, right, true, Reported, 100},
-		"sent twice":                    {[]checkin.Tally{whole, whole}, right, true, Reported, 100},
-		"its beginning, by an old disk": {[]checkin.Tally{at(1, 0, minute, 7), whole}, right, true, Reported, 100},
-		"two boots":                     {[]checkin.Tally{at(1, 0, 5*minute, 30), at(2, 6*minute, 9*minute, 50)}, right, true, Reported, 80},
-		"a clock that went back":        {[]checkin.Tally{at(1, 0, 5*minute, 30), at(2, 0, 5*minute, 50)}, right, true, Reported, 80},
-		"none":                          {nil, right, true, Missing, 0},
-		"none, and no share":            {nil, right, false, "", 0},
-		"only an offer":                 {[]checkin.Tally{at(1, 0, quarter, 0)}, right, false, Reported, 0},
-		"the second before":             {[]checkin.Tally{at(1, -time.Second, time.Second, 1)}, right, false, "", 0},
-		"a clock an hour behind":        {[]checkin.Tally{at(1, -time.Hour, quarter, 40), whole}, out(time.Hour, time.Hour), true, Reported, 40},
-		"five minutes behind":           {[]checkin.Tally{whole}, out(5*minute, 5*minute), true, Unplaced, 0},
-		"by an unknown time":            {[]checkin.Tally{at(1, -time.Hour, minute, 5)}, out(0, 2*time.Hour), true, Unplaced, 0},
-		"a liar":                        {[]checkin.Tally{at(1, 0, quarter, 9000), at(2, 0, quarter, 9000)}, right, true, Reported, 3000},
-		"a liar in a minute":            {[]checkin.Tally{at(1, 0, minute, 9000)}, right, true, Reported, 200},
+		"one tally":                      {[]checkin.Tally{whole, at(2, quarter, quarter, 9)}, right, Within, Reported, 100},
+		"sent twice":                     {[]checkin.Tally{whole, whole}, right, Within, Reported, 100},
+		"its beginning, by an old disk":  {[]checkin.Tally{at(1, 0, minute, 7), whole}, right, Within, Reported, 100},
+		"two boots":                      {[]checkin.Tally{at(1, 0, 5*minute, 30), at(2, 6*minute, 9*minute, 50)}, right, Within, Reported, 80},
+		"a clock that went back":         {[]checkin.Tally{at(1, 0, 5*minute, 30), at(2, 0, 5*minute, 50)}, right, Within, Reported, 80},
+		"none":                           {nil, right, Within, Missing, 0},
+		"none, and no share":             {nil, right, Outside, "", 0},
+		"only an offer":                  {[]checkin.Tally{at(1, 0, quarter, 0)}, right, Outside, Reported, 0},
+		"the second before":              {[]checkin.Tally{at(1, -time.Second, time.Second, 1)}, right, Outside, "", 0},
+		"a clock an hour behind":         {[]checkin.Tally{at(1, -time.Hour, quarter, 40), whole}, out(time.Hour, time.Hour), Within, Reported, 40},
+		"five minutes behind":            {[]checkin.Tally{whole}, out(5*minute, 5*minute), Within, Unplaced, 0},
+		"by an unknown time":             {[]checkin.Tally{at(1, -time.Hour, minute, 5)}, out(0, 2*time.Hour), Within, Unplaced, 0},
+		"a share at an unknown time":     {nil, right, Perhaps, Unplaced, 0},
+		"with no date at all":            {[]checkin.Tally{whole}, out(-999*time.Hour, 999*time.Hour), Outside, Unplaced, 0},
+		"with none, and of another time": {[]checkin.Tally{at(1, quarter, minute, 5)}, out(-999*time.Hour, 999*time.Hour), Outside, "", 0},
+		"a liar":                         {[]checkin.Tally{at(1, 0, quarter, 9000), at(2, 0, quarter, 9000)}, right, Within, Reported, 3000},
+		"a liar in a minute":             {[]checkin.Tally{at(1, 0, minute, 9000)}, right, Within, Reported, 200},
 	} {
 		var page Page
 		page.Add(2, []checkin.Tally{whole})
@@ -62,9 +65,6 @@ func TestEachHomeHasOneRecordInAQuarterHour(t *testing.T) {
 func TestAPageThatIsCutShortIsAnError(t *testing.T) {
 	var page Page
 	page.Add(1, []checkin.Tally{at(1, 0, plan.Quarter, 100), at(2, plan.Quarter, time.Minute, 5)})
-	if page.From != noon || page.To != noon.Add(16*time.Minute) {
-		t.Errorf("it spans %v to %v", page.From, page.To)
-	}
 	if ReadPage(page.Data[:len(page.Data)-1], func(checkin.DeviceID, checkin.Tally) { t.Error("a tally was made up") }) == nil {
 		t.Error("it was read")
 	}

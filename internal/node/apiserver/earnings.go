@@ -37,12 +37,15 @@ func (s *Server) marketZone() *time.Location {
 	return cmp.Or(timetext.Named(s.cfg.FleetConfig().TimeZone), time.UTC)
 }
 
-// addRevenue gives a month its money, if anything was sold at a price.
-func (s *Server) addRevenue(m *api.Month, r *pay.Reckoning, bare bool) {
-	if !r.Priced() {
+// addRevenue gives a month its money, if anything was sold at a price. A continuous product has no other figures, so it needs none.
+func (s *Server) addRevenue(m *api.Month, r, continuous *pay.Reckoning, bare bool) {
+	if !r.Priced() && continuous == nil {
 		return
 	}
 	all := r.Takings(s.marketZone())
+	if continuous != nil {
+		all = append(all, continuous.Takings(s.marketZone())...)
+	}
 	m.Revenue = pay.Revenue(all, func(l *pay.Line) (_, _, _ string) { return l.Region, "", l.Product })
 	m.Totals = pay.Revenue(all, func(*pay.Line) (_, _, _ string) { return "", "", "" })
 	if !bare {
@@ -59,38 +62,49 @@ type payroll struct {
 	offers  map[shard.ID]*earnings.Offers
 }
 
-// payrollOf asks the regions that a device has been in, or with none all regions.
-func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.DeviceID) (*payroll, error) {
+// payrollsOf returns that of the products for dips, and then any of a continuous product.
+// It asks the regions that a device has been in, or with none all regions.
+func (s *Server) payrollsOf(ctx context.Context, in MonthPath, device checkin.DeviceID) ([]*payroll, error) {
+	config := s.cfg.FleetConfig()
 	span, books, err := s.booksOf(ctx, in)
 	if err != nil {
 		return nil, err
 	}
-	t := s.cfg.FleetConfig().Topology
-	p := &payroll{regions: t.Regions, offers: make(map[shard.ID]*earnings.Offers)}
-	p.query = earnings.OffersQuery{From: span.From, To: span.To, Clocks: books.Floors.Clocks, Forfeits: pay.Forfeits(span, &books), Device: device}
+	t, q := &config.Topology, earnings.OffersQuery{From: span.From, To: span.To, Clocks: books.Floors.Clocks, Device: device}
+	dips, continuous := &payroll{query: q}, &payroll{query: q}
+	dips.query.Forfeits, continuous.query.Continuous = pay.Forfeits(span, &books), true
+	all := []*payroll{dips}
 	asking, ctx := errgroup.WithContext(ctx)
-	for _, region := range t.Regions {
-		if device != 0 && !slices.ContainsFunc(t.Routes.Of(device).Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }) {
-			continue
-		}
-		p.asked = append(p.asked, region.Name)
-		for _, id := range region.Founded() {
-			answer := new(earnings.Offers)
-			p.offers[id] = answer
-			asking.Go(func() (err error) {
-				*answer, err = s.cfg.Shards.Offers(ctx, id, p.query)
-				return err
-			})
-		}
-	}
-	asking.Go(func() error {
-		floors, err := s.floors(ctx, &t, books.Floors)
-		if err == nil {
-			p.Reckoning = pay.Month(span, t.Regions, &books, floors)
-		}
+	asking.Go(func() error { return s.askOffers(ctx, t, dips) })
+	asking.Go(func() (err error) {
+		dips.Reckoning, err = s.reckon(ctx, t, span, &books)
 		return err
 	})
-	return p, asking.Wait()
+	asking.Go(func() error {
+		r, err := s.reckonContinuous(ctx, config, span, &books)
+		if r == nil {
+			return err
+		}
+		continuous.Reckoning, all = *r, append(all, continuous)
+		return s.askOffers(ctx, t, continuous)
+	})
+	err = asking.Wait()
+	return all, err
+}
+
+func (s *Server) askOffers(ctx context.Context, t *topology.Topology, p *payroll) (err error) {
+	var shards []shard.ID
+	for _, region := range t.Regions {
+		if device := p.query.Device; device == 0 || slices.ContainsFunc(t.Routes.Of(device).Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }) {
+			p.asked, shards = append(p.asked, region.Name), append(shards, region.Shards...)
+		}
+	}
+	p.regions = t.Regions
+	p.offers, err = askEach(ctx, shards, func(ctx context.Context, id shard.ID) (*earnings.Offers, error) {
+		offers, err := s.cfg.Shards.Offers(ctx, id, p.query)
+		return &offers, err
+	})
+	return err
 }
 
 // divide visits each region that was asked, with its shards.
@@ -123,20 +137,22 @@ func (s *Server) earnings(ctx context.Context, in *earningsQuery) (*body[api.Ear
 }
 
 func (s *Server) earningsOf(ctx context.Context, month MonthPath, device checkin.DeviceID) (api.Earnings, error) {
-	p, err := s.payrollOf(ctx, month, device)
+	payrolls, err := s.payrollsOf(ctx, month, device)
 	if err != nil {
 		return api.Earnings{}, err
 	}
 	var own []pay.Earning
-	answer := api.Earnings{Device: device, From: p.From, To: p.To, TimeZone: s.marketZone().String()}
-	err = p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
-		answer.Undivided = answer.Undivided || d.Undivided()
-		for _, id := range shards {
-			offers := p.offers[id]
-			d.Homes(slices.Concat(offers.Filed, offers.Recent), len(offers.Homes), func(_ int, earnings []pay.Earning) { own = append(own, earnings...) })
-		}
-		return nil
-	})
+	answer := api.Earnings{Device: device, From: payrolls[0].From, To: payrolls[0].To, TimeZone: s.marketZone().String()}
+	for _, p := range payrolls {
+		err = cmp.Or(err, p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
+			answer.Undivided = answer.Undivided || d.Undivided()
+			for _, id := range shards {
+				offers := p.offers[id]
+				d.Homes(slices.Concat(offers.Filed, offers.Recent), len(offers.Homes), func(_ int, earned []pay.Earning) { own = append(own, earned...) })
+			}
+			return nil
+		}))
+	}
 	answer.Days, answer.Totals = pay.Shown(own)
 	return answer, err
 }
@@ -144,27 +160,29 @@ func (s *Server) earningsOf(ctx context.Context, month MonthPath, device checkin
 func (s *Server) exportEarnings(ctx context.Context, in *MonthPath) (*huma.StreamResponse, error) {
 	brief, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	p, err := s.payrollOf(brief, *in, 0)
+	payrolls, err := s.payrollsOf(brief, *in, 0)
 	if err != nil {
 		return nil, err
 	}
-	return s.sendFile(in.Month+"-earnings.csv", csvMedia, nil, func(w io.Writer) error { return s.writePayroll(ctx, p, w) }), nil
+	return s.sendFile(in.Month+"-earnings.csv", csvMedia, nil, func(w io.Writer) error { return s.writePayrolls(ctx, payrolls, w) }), nil
 }
 
-func (s *Server) writePayroll(ctx context.Context, p *payroll, w io.Writer) error {
+func (s *Server) writePayrolls(ctx context.Context, payrolls []*payroll, w io.Writer) error {
 	out := earningsFile{bufio.NewWriterSize(w, 64<<10), make(map[*pay.Line][2][]byte)}
 	_, _ = out.WriteString("payee,device,name,region,day,product,currency,amount,offered_wh,caveat,payable_wh,revenue,homes\n") // the writer keeps its first error
-	err := p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
-		for _, id := range shards {
-			if err := s.writeEarnings(ctx, p, id, d, out); err != nil {
-				return err
+	for _, p := range payrolls {
+		err := p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
+			for _, id := range shards {
+				if err := s.writeEarnings(ctx, p, id, d, out); err != nil {
+					return err
+				}
 			}
+			d.Rest(out.rest)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		d.Rest(out.rest)
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	return out.Flush()
 }

@@ -166,9 +166,9 @@ func BenchmarkMoney(b *testing.B) {
 	b.Run("all homes", func(b *testing.B) {
 		for b.Loop() {
 			var file byteCount
-			p, err := s.payrollOf(b.Context(), month, 0)
+			p, err := s.payrollsOf(b.Context(), month, 0)
 			if err == nil {
-				err = gzipped(func(w io.Writer) error { return s.writePayroll(b.Context(), p, io.MultiWriter(w, &file)) })(io.Discard)
+				err = gzipped(func(w io.Writer) error { return s.writePayrolls(b.Context(), p, io.MultiWriter(w, &file)) })(io.Discard)
 			}
 			if b.ReportMetric(float64(file)/1e6, "MB"); err != nil || file < 240_000*31*50 {
 				b.Fatal(file, err)

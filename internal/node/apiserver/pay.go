@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"prearm/api"
 	"prearm/api/topology"
@@ -15,10 +12,11 @@ import (
 	"prearm/internal/core/earnings"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/pay"
+	"prearm/internal/core/quarters"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/internal/core/timeline"
 	"prearm/internal/sys/timetext"
+	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
@@ -75,47 +73,63 @@ type monthQuery struct {
 	Bare bool `query:"bare" doc:"Leave out the hours and the days."`
 }
 
-// reckon works out a month. It also returns what dates the shards' times in it.
-func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, clocks timeline.Evidence, _ error) {
-	span, books, err := s.booksOf(ctx, in)
+// reckon works out a month of the products for dips.
+func (s *Server) reckon(ctx context.Context, t *topology.Topology, span settlement.Span, books *fleet.Month) (none pay.Reckoning, _ error) {
+	floors, err := s.floors(ctx, t, books.Floors)
 	if err != nil {
-		return none, clocks, err
+		return none, err // a sum without that shard would look like a shortfall
 	}
-	t := s.cfg.FleetConfig().Topology
-	floors, err := s.floors(ctx, &t, books.Floors)
-	if err != nil {
-		return none, clocks, err // a sum without that shard would look like a shortfall
-	}
-	return pay.Month(span, t.Regions, &books, floors), books.Floors.Clocks, nil
+	return pay.Month(span, t.Regions, books, floors), nil
 }
 
 func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], error) {
-	reckoning, _, err := s.reckon(ctx, in.MonthPath)
+	config := s.cfg.FleetConfig()
+	span, books, err := s.booksOf(ctx, in.MonthPath)
+	if err != nil {
+		return nil, err
+	}
+	reckoning, err := s.reckon(ctx, &config.Topology, span, &books)
+	if err != nil {
+		return nil, err
+	}
+	continuous, err := s.reckonContinuous(ctx, config, span, &books)
 	if err != nil {
 		return nil, err
 	}
 	m := reckoning.Month
 	m.TimeZone = cmp.Or(s.cfg.FleetConfig().TimeZone, "UTC")
-	if s.addRevenue(&m, &reckoning, in.Bare); in.Bare {
+	if s.addRevenue(&m, &reckoning, continuous, in.Bare); in.Bare {
 		m.Hours = m.Hours[:0]
 	}
 	return reply(m, nil)
 }
 
 func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
-	var mu sync.Mutex
-	floors := make(map[shard.ID][]availability.PeriodFloor)
-	asking, ctx := errgroup.WithContext(ctx)
-	for _, id := range t.Shards() {
-		asking.Go(func() error {
-			own, err := s.cfg.Shards.Availability(ctx, id, q.For(t, id))
-			mu.Lock()
-			defer mu.Unlock()
-			floors[id] = own
-			return err
-		})
+	return askEach(ctx, t.Shards(), func(ctx context.Context, id shard.ID) ([]availability.PeriodFloor, error) {
+		return s.cfg.Shards.Availability(ctx, id, q.For(t, id))
+	})
+}
+
+// reckonContinuous works out a month of a continuous product, or returns nil if none was sold in it.
+// The fleet config must be from before the books, since a sale passes from one to the other when it ends.
+func (s *Server) reckonContinuous(ctx context.Context, config *fleet.Config, span settlement.Span, books *fleet.Month) (*pay.Reckoning, error) {
+	if len(config.Continuous) == 0 && !books.SoldContinuous {
+		return nil, nil
 	}
-	return floors, asking.Wait()
+	period := contract.Period{From: span.From, To: span.To}
+	past, err := s.cfg.Fleet.Almanac(ctx, fleet.AlmanacQuery{Period: period})
+	if err != nil || len(past.Sales) == 0 {
+		return nil, err
+	}
+	if err := s.refuseDeletedLog(span.From); err != nil {
+		return nil, err
+	}
+	q := quarters.LogQuery{Period: period, Edges: pay.Edges(span, past.Sales), Clocks: books.Floors.Clocks}
+	logs, err := askEach(ctx, config.Topology.Shards(), func(ctx context.Context, id shard.ID) (quarters.Log, error) { return s.cfg.Shards.Log(ctx, id, q) })
+	if err != nil {
+		return nil, err
+	}
+	return new(pay.Continuous(q.Edges, config.Topology.Regions, past.Sales, books.Sales, logs, s.now())), nil
 }
 
 type holdersQuery struct {
@@ -136,11 +150,15 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
 		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())
 	}
-	reckoning, clocks, err := s.reckon(ctx, in.MonthPath)
+	span, books, err := s.booksOf(ctx, in.MonthPath)
 	if err != nil {
 		return nil, err
 	}
-	q.Rates, q.Clocks = reckoning.Rates[region.Name], clocks
+	reckoning, err := s.reckon(ctx, &s.cfg.FleetConfig().Topology, span, &books)
+	if err != nil {
+		return nil, err
+	}
+	q.Rates, q.Clocks = reckoning.Rates[region.Name], books.Floors.Clocks
 	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
 	page := api.HoldersPage{Homes: each(found.Homes, func(h earnings.Holder) api.Holder {
 		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: &h.Payable, Undecided: h.Undecided, Estimated: h.Estimated}

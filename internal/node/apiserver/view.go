@@ -2,6 +2,8 @@ package apiserver
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +34,15 @@ func (s *Server) readCluster(ctx context.Context, f freshness) (api.Cluster, err
 }
 
 func (s *Server) clusterAndMeter(ctx context.Context) api.Cluster {
+	var line health.Warnings
+	var scoring sync.WaitGroup
+	if len(s.cfg.FleetConfig().Continuous) > 0 {
+		scoring.Go(func() { line = s.lineWarnings(ctx) })
+	}
 	c := s.cluster(ctx)
-	c.Warnings = append(health.Warnings(c.Warnings), s.meterWarnings(ctx, &c)...).WorstFirst()
+	meter := s.meterWarnings(ctx, &c)
+	scoring.Wait()
+	c.Warnings = slices.Concat(health.Warnings(c.Warnings), meter, line).WorstFirst()
 	return c
 }
 

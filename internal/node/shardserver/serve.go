@@ -13,6 +13,7 @@ import (
 	"prearm/internal/core/directive"
 	"prearm/internal/core/earnings"
 	"prearm/internal/core/moves"
+	"prearm/internal/core/quarters"
 	"prearm/internal/core/roster"
 	"prearm/internal/core/shard"
 	"prearm/protocol/checkin"
@@ -29,6 +30,8 @@ var (
 	suspectsCall     = newCall[int, []roster.Device]("shard/suspects")
 	holdersCall      = newCall[earnings.HeldQuery, earnings.Holders]("shard/holders")
 	offersCall       = newCall[earnings.OffersQuery, earnings.Offers]("shard/offers")
+	leafCall         = newCall[quarters.RecordsQuery, quarters.Leaf]("shard/leaf")
+	logCall          = newCall[quarters.LogQuery, quarters.Log]("shard/log")
 	availabilityCall = newCall[availability.Query, []availability.PeriodFloor]("shard/availability")
 	lookupCall       = newCall[[]checkin.DeviceID, []roster.Device]("shard/lookup")
 	namedCall        = newCall[[]string, []checkin.DeviceID]("shard/named")
@@ -82,6 +85,8 @@ func (s *Server) handleCalls() {
 	expiringCall.Handle(s.cfg.Host, onSeat(s, serveExpiring))
 	holdersCall.Handle(s.cfg.Host, onSeat(s, serveHolders))
 	offersCall.Handle(s.cfg.Host, onSeat(s, serveOffers))
+	leafCall.Handle(s.cfg.Host, onSeat(s, serveLeaf))
+	logCall.Handle(s.cfg.Host, onSeat(s, serveLog))
 	orderCall.Handle(s.cfg.Host, onSeat(s, serveOrder))
 
 	handleQuery(s, lookupCall, (*shard.Shard).Lookup)
