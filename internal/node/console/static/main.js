@@ -8,6 +8,7 @@ import { alarmBar, alarmsPage } from "./alarms.js";
 import { glance, leavePage, Problem, session } from "./api.js";
 import { rises } from "./axes.js";
 import { booksPage } from "./books.js";
+import { continuousPage } from "./continuous.js";
 import { contractPage } from "./contract.js";
 import { demoControls } from "./demo.js";
 import { devicePage } from "./device.js";
@@ -38,6 +39,7 @@ const routes = [
   [/^#\/contract$/, contractPage],
   [/^#\/books(?:\?(\d{4}-(?:0[1-9]|1[0-2])))?$/, booksPage],
   [/^#\/regions$/, regionsPage],
+  [/^#\/continuous$/, continuousPage],
   [/^/, overviewPage],
 ];
 
@@ -107,7 +109,8 @@ function open(user) {
   route();
 }
 
-function updateTop({ capacity, cluster, now }, user) {
+function updateTop({ capacity, cluster, envelope, now }, user) {
+  byID("continuous-link").hidden = !envelope.value?.continuous;
   const where = cluster.value ? `${cluster.value.name} · ${cluster.value.nodes.find((node) => node.id === cluster.value.node)?.name} · ` : "";
   byID("whereabouts").textContent = `${where}${user.name}`;
   fill(byID("clock"), timeOfDay(1000 * now), el("small", ` ${zoneName(1000 * now)}`));
