@@ -26,6 +26,8 @@ type Capacity struct {
 	Shards   []ShardReading `json:"shards"`
 	Loans    []Loan         `json:"loans"`
 	Warnings []Warning      `json:"warnings"`
+
+	Continuous *ContinuousReserve `json:"continuous,omitempty" doc:"Present if the envelope names a continuous product. It is in no other figure."`
 }
 
 // A Region is one region's part of the reserve.

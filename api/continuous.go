@@ -38,7 +38,7 @@ func ContinuousSaleOf(s contract.ContinuousSale) ContinuousSale {
 type ContinuousReserve struct {
 	Product plan.ContinuousProduct `json:"product,omitempty" doc:"The one that the envelope names, if any."`
 	Regions []ContinuousRegion     `json:"regions"`
-	Sales   []ContinuousSale       `json:"sales" doc:"Those that have not ended."`
+	Sales   []ContinuousSale       `json:"sales,omitzero" doc:"Those that have not ended. A Capacity leaves them out."`
 }
 
 // A ContinuousRegion is one region's part of that. Each figure is watts in each direction.
@@ -46,7 +46,7 @@ type ContinuousRegion struct {
 	Name    string     `json:"name"`
 	Sold    unit.Watts `json:"sold_w"`
 	Armed   unit.Watts `json:"armed_w" doc:"The shares of unexpired plans that homes have acknowledged, as far as they have the charge."`
-	Ceiling unit.Watts `json:"ceiling_w" doc:"The shares of all plans that homes may hold."`
+	Ceiling unit.Watts `json:"ceiling_w" doc:"The shares of all plans that homes may hold. A shard that did not answer counts for its room."`
 	Room    unit.Watts `json:"room_w" doc:"What its shards may have in force. Any more than it has sold is cover for other regions."`
 	Reach   unit.Watts `json:"reach_w" doc:"What its batteries could hold with notice, if they sold nothing else."`
 	Homes   int        `json:"homes" doc:"Those that offer the product."`

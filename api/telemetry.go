@@ -3,6 +3,7 @@ package api
 import (
 	"time"
 
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -33,4 +34,14 @@ type RegionTelemetry struct {
 
 	Power     unit.Watts `json:"power_w" doc:"The baseline plus the response."`
 	Endurance Seconds    `json:"endurance_s" doc:"Estimated: the time that every offer is sized for, less the time since the running event began."`
+
+	Continuous *ContinuousTelemetry `json:"continuous,omitempty" doc:"Present if the envelope names a continuous product. Its response is part of baseline_w."`
+}
+
+// ContinuousTelemetry is a region's, for the continuous product. The measured log has its power and baseline for each second.
+type ContinuousTelemetry struct {
+	Product   plan.ContinuousProduct `json:"product"`
+	Sold      unit.Watts             `json:"sold_w"`
+	Held      unit.Watts             `json:"held_w" doc:"What is surely armed, in each direction."`
+	Activated *unit.Watts            `json:"activated_w" doc:"Estimated: what the line asks of held_w at hz. It is null without hz."`
 }

@@ -34,7 +34,7 @@ func newLineRig(product plan.ContinuousProduct) *lineRig {
 	r := &lineRig{rig: newRig(1), reading: ContinuousReading{Offer: 2000, Reach: 2200, Baseline: 400}, offset: plan.QuarterOf(epoch), traced: map[unit.UTC]checkin.TraceSecond{}}
 	r.config.Envelope = contract.WidestEnvelope(2 * time.Minute)
 	r.config.Envelope.Continuous, r.config.Envelope.Fallback = product, 300
-	r.grant = checkin.ContinuousGrant{Continuous: plan.Continuous{Product: plan.FCRN, Watts: 1000, Coming: 1100, Lease: 2 * time.Minute}, TallyEvery: time.Hour}
+	r.grant = checkin.ContinuousGrant{Continuous: plan.Continuous{Product: plan.FCRN, Watts: 1000, Room: 1100, Coming: 1100, Lease: 2 * time.Minute}, TallyEvery: time.Hour}
 	r.boot()
 	return r
 }
@@ -116,7 +116,8 @@ func TestAContinuousPlanOutsideTheEnvelopeIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*plan.Continuous){
 		"another product": func(c *plan.Continuous) { c.Product = plan.ContinentalFCR },
 		"over the rating": func(c *plan.Continuous) { c.Watts = 3001 },
-		"too much room":   func(c *plan.Continuous) { c.Coming = 3001 },
+		"too much room":   func(c *plan.Continuous) { c.Room = 3001 },
+		"too much charge": func(c *plan.Continuous) { c.Coming = 3001 },
 		"a long lease":    func(c *plan.Continuous) { c.Lease = 3 * time.Minute },
 		"a distant sale":  func(c *plan.Continuous) { c.In = 3 * time.Hour },
 	} {

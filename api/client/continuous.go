@@ -16,3 +16,8 @@ func (c *Client) BookContinuous(ctx context.Context, results []api.ContinuousSal
 func (c *Client) Continuous(ctx context.Context) (api.ContinuousReserve, error) {
 	return fetch[api.ContinuousReserve](ctx, c, get("/v1/continuous"))
 }
+
+// PreviewContinuous is [Client.BookContinuous], but books nothing.
+func (c *Client) PreviewContinuous(ctx context.Context, results []api.ContinuousSale) (api.ContinuousReserve, error) {
+	return fetch[api.ContinuousReserve](ctx, c, request{method: http.MethodPost, path: "/v1/continuous/results?dry_run=true", body: api.ContinuousBooking{Results: results}})
+}

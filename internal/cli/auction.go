@@ -43,6 +43,7 @@ For other steps than hours, give a position, and a resolution such as PT15M.
 Rows for the other direction than this fleet's are left out. A region named
 like SE3-nordic-ffr takes the rows of SE3 for that product.
 A price is for a megawatt in an hour. Rows of one hour add up, if each has a price.
+Rows for nordic-fcr-n or continental-fcr are sold beside the region's product for dips.
 
 from,to,region,product,mw,price,currency
 2030-01-09 00:00,2030-01-09 01:00,north,nordic-fcr-d-up,4.2,12.50,EUR
@@ -82,21 +83,26 @@ from,to,region,product,mw,price,currency
 		} else if rows.otherSide > 0 {
 			fmt.Fprintf(s.err, "%s: ignoring %s for the other direction: book this file in that cluster too\n", args[0], english.Plural(rows.otherSide, "row", ""))
 		}
-		seller, err := s.selling(reserve.Booked(rows.results, scheduleOf(before.Contract, 0), unit.FromTime(time.Now())), oversell)
+		dips, continuous := rows.apart()
+		seller, err := s.selling(reserve.Booked(dips, scheduleOf(before.Contract, 0), unit.FromTime(time.Now())), oversell)
 		if err != nil {
 			return err
 		}
-		book, zone := seller.Book, cmp.Or(rows.zone, time.UTC)
-		if dryRun {
-			book = seller.PreviewBooking
-		}
-		status, err := book(s.ctx, rows.results)
+		after, err := s.book(seller, dips, continuous, dryRun)
 		if err != nil {
 			return err
 		}
-		return s.show(status, func(t table) {
-			if printResults(t, rows.results, status, zone); dryRun {
-				printRebooked(t, before.Contract, status.Contract, zone)
+		return s.show(after, func(t table) {
+			zone := cmp.Or(rows.zone, time.UTC)
+			if dips != nil {
+				if printResults(t, dips, *after.ContractStatus, zone); dryRun {
+					printRebooked(t, before.Contract, after.Contract, zone)
+				}
+			}
+			if continuous != nil {
+				printContinuousResults(t, continuous, zone)
+			}
+			if printStoodDown(t, before); dryRun {
 				t.line("this was a dry run, and nothing was booked")
 			}
 		})
@@ -175,23 +181,7 @@ func raises(before, given api.Contract, now unit.UTC) reserve.Asked {
 }
 
 func printResults(t table, results []api.Result, status api.ContractStatus, zone *time.Location) {
-	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool { return !r.To.After(time.Now()) })
-	t.row("REGION", "FROM", "TO", "ROWS", "OF 0 MW", "MW HOURS", "MW AT OTHER TIMES")
-	for _, region := range slices.Sorted(maps.Keys(status.Contract.Shares)) {
-		own := slices.DeleteFunc(slices.Clone(booked), func(r api.Result) bool { return r.Region != region })
-		if len(own) == 0 {
-			continue
-		}
-		slices.SortFunc(own, func(a, b api.Result) int { return a.From.Compare(b.From) })
-		lost, sold := 0, 0.0
-		for _, r := range own {
-			if sold += r.Share.MW() * r.To.Sub(r.From).Hours(); r.Share == 0 {
-				lost++
-			}
-		}
-		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), megawatts(status.Contract.Shares[region]))
-	}
-	printWorth(t, booked)
+	booked := printBooked(t, results, zone, func(region string) string { return megawatts(status.Contract.Shares[region]) })
 	sold := scheduleOf(status.Contract, 0)
 	if i := slices.IndexFunc(booked, func(r api.Result) bool {
 		held := sold.At(unit.FromTime(r.From)).SaleOf(r.Region)
@@ -199,10 +189,32 @@ func printResults(t table, results []api.Result, status api.ContractStatus, zone
 	}); i >= 0 {
 		t.line("a row of 0 MW leaves another product's sale as it is, as in %s from %s", booked[i].Region, booked[i].From.In(zone).Format(time.RFC3339))
 	}
+}
+
+// printBooked sums each region's results, and returns those that had not ended. standing says what a region sells at other times.
+func printBooked(t table, results []api.Result, zone *time.Location, standing func(region string) string) []api.Result {
+	booked := slices.DeleteFunc(slices.Clone(results), func(r api.Result) bool { return !r.To.After(time.Now()) })
+	byRegion := make(map[string][]api.Result)
+	for _, r := range booked {
+		byRegion[r.Region] = append(byRegion[r.Region], r)
+	}
+	t.row("REGION", "FROM", "TO", "ROWS", "OF 0 MW", "MW HOURS", "MW AT OTHER TIMES")
+	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
+		own := byRegion[region]
+		slices.SortFunc(own, func(a, b api.Result) int { return a.From.Compare(b.From) })
+		lost, sold := 0, 0.0
+		for _, r := range own {
+			if sold += r.Share.MW() * r.To.Sub(r.From).Hours(); r.Share == 0 {
+				lost++
+			}
+		}
+		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), standing(region))
+	}
+	printWorth(t, booked)
 	if ended := len(results) - len(booked); ended > 0 {
 		t.line("%d of the rows had already ended, and were not booked", ended)
 	}
-	printStoodDown(t, status)
+	return booked
 }
 
 func printStoodDown(t table, status api.ContractStatus) {

@@ -14,10 +14,13 @@ func forecastCommand() *cobra.Command {
 		Long: `Say how many megawatts each region can sell in each hour of tomorrow: what it offered all
 through that hour on nine days in ten, of the last 28. It needs nine days with that product,
 at any share, and knows nothing of weekends or the weather. Shared batteries count for what
-they would charge to, for a block that is booked in time.`,
+they would charge to, for a block that is booked in time. For a continuous product it is what
+the batteries could hold if they sold nothing else, on days when the envelope allowed it.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(s session, args []string) error {
-		if product != "" {
+		if p := continuousNamed(product); p != 0 {
+			product = p.String()
+		} else if product != "" {
 			p, err := loadProduct(product)
 			if product = p.String(); err != nil {
 				return err

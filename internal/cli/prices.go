@@ -232,7 +232,7 @@ func (f *resultsReader) checkSeveral(file *csvInput, unpriced error) {
 	rows, starts, several := make(map[string]int), make(map[string]wonRow), false
 	for _, row := range f.won {
 		r, line := f.results[row.result], file.lines[row.taken]
-		start, text := fmt.Sprint(r.Region, r.From.Unix()), fmt.Sprint(r.From.Unix(), row.cells)
+		start, text := fmt.Sprint(r.Region, r.From.Unix(), f.continuous[row.result]), fmt.Sprint(r.From.Unix(), row.cells)
 		first, shared := starts[start]
 		earlier, repeated := rows[text]
 		switch other := f.results[first.result]; {

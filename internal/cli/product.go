@@ -22,7 +22,9 @@ import (
 
 // loadProduct takes a preset's name, or the path of a definition. No name has a dot in it.
 func loadProduct(name string) (contract.Product, error) {
-	if filepath.Ext(name) == "" {
+	if p := continuousNamed(name); p != 0 {
+		return contract.Product{}, fmt.Errorf("%v is a continuous product, and this needs one for dips: see docs/guides/fcr-n.md", p)
+	} else if filepath.Ext(name) == "" {
 		return contract.Preset(strings.ToLower(name))
 	}
 	text, err := textfile.Read(name)
@@ -51,11 +53,18 @@ func productCommand() *cobra.Command {
 				}
 				t.row(p, fmt.Sprint(d.Trigger, " Hz"), fmt.Sprint(cmp.Or(d.Full, d.Trigger), " Hz"), d.Manner, endurance)
 			}
+			for _, p := range contract.ContinuousPresets {
+				terms := p.Terms()
+				t.row(p, fmt.Sprintf("±%g Hz", terms.Deadband.Hz()), fmt.Sprintf("±%g Hz", terms.Full.Hz()), "continuous", terms.Endurance)
+			}
 		})
 	}}
 	show := &cobra.Command{
 		Use: "show NAME|FILE.yaml", Short: "Print a product's definition, or say why the fleet could not keep it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if p := continuousNamed(args[0]); p != 0 {
+				return session{out: cmd.OutOrStdout()}.show(nil, func(t table) { printContinuousTerms(t, p) })
+			}
 			p, err := loadProduct(args[0])
 			if err != nil {
 				return err
@@ -87,7 +96,7 @@ Upgrade the homes' agents before you allow such a product.`,
 		}
 		before, wider := present.Envelope.Plan(), plan.Envelope{LeastSustain: contract.MaxSustain}
 		for _, name := range args {
-			if p, is := plan.ContinuousNamed(strings.ToLower(name)); is {
+			if p := continuousNamed(name); p != 0 {
 				if wider.Continuous != 0 && wider.Continuous != p {
 					return fmt.Errorf("a fleet sells one continuous product: name %v or %v", wider.Continuous, p)
 				}

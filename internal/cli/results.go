@@ -88,8 +88,10 @@ type resultsReader struct {
 	ours    map[string]string // our names for the market's, of regions and products
 	prices  priceForm
 
-	results   []api.Result
-	otherSide int // rows that were left out
+	results []api.Result
+	// continuous has, for each of those, the continuous product that it is for, or zero.
+	continuous []plan.ContinuousProduct
+	otherSide  int // rows that were left out
 	// volumes are each row's megawatts, as they were written.
 	volumes []string
 	won     []wonRow
@@ -107,7 +109,11 @@ var directions = map[string]plan.Side{
 func (f *resultsReader) take(cells []string) (err error) {
 	cell := func(name string) string { return resultCell(cells, name) }
 	f.volumes = append(f.volumes, cell("mw"))
-	product, side, err := f.sold(cmp.Or(cell("product"), f.product), cell("direction"))
+	name, product, side := cmp.Or(cell("product"), f.product), (*contract.Product)(nil), plan.Low
+	continuous, err := f.soldBothWays(name, cell("direction"))
+	if continuous == 0 {
+		product, side, err = f.sold(name, cell("direction"))
+	}
 	if err != nil {
 		return err
 	} else if side != f.side {
@@ -125,9 +131,12 @@ func (f *resultsReader) take(cells []string) (err error) {
 	r.Share = unit.FromMW(megawatts)
 	times := rowTimes{atMidnight.ReplaceAllString(cell("date"), ""), cell("hour"), cell("position"), cell("from"), cell("to"), cell("resolution"), f.zone, f.order, func(from time.Time) bool {
 		f.twice = cmp.Or(f.twice, len(f.volumes))
-		return slices.ContainsFunc(f.results, func(o api.Result) bool {
-			return o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product)
-		})
+		for i, o := range f.results {
+			if o.From.Equal(from) && o.Region == r.Region && fmt.Sprint(o.Product) == fmt.Sprint(r.Product) && f.continuous[i] == continuous {
+				return true
+			}
+		}
+		return false
 	}, nil}
 	if zone := cell("time_zone"); zone != "" {
 		r.From, r.To, err = times.periodIn(zone)
@@ -140,7 +149,7 @@ func (f *resultsReader) take(cells []string) (err error) {
 	if r.Share > 0 {
 		f.won = append(f.won, wonRow{len(f.volumes) - 1, len(f.results), strings.Split(cells[len(readColumns)], rowSeparator)})
 	}
-	f.results = append(f.results, r)
+	f.results, f.continuous = append(f.results, r), append(f.continuous, continuous)
 	return err
 }
 

@@ -92,6 +92,10 @@ func (s clusterStatus) print(t table) {
 		}
 	}
 
+	if s.Capacity.Continuous != nil {
+		printContinuous(t, s.Capacity.Continuous)
+	}
+
 	t.line("")
 	t.row("NODE", "API", "STATE", "SEATS", "CAUGHT UP", "LEADS", "HOMES", "PACKETS/S", "NEWEST FORMAT")
 	for _, n := range c.Nodes {

@@ -41,6 +41,12 @@ func printTelemetry(t table, now api.Telemetry) {
 		}
 		t.row(r.Region, r.Product, megawatts(r.Sold), megawatts(r.Held), megawatts(r.Power), megawatts(r.Baseline), fmt.Sprintf("%.0fs", r.BaselineAge),
 			activated, fmt.Sprintf("%.0fs", r.ActivatedAge), r.Endurance.Duration().Round(time.Second))
+		if c := r.Continuous; c != nil {
+			if activated = "?"; c.Activated != nil {
+				activated = "about " + megawatts(*c.Activated)
+			}
+			t.row(r.Region, c.Product, megawatts(c.Sold), megawatts(c.Held), "-", "-", "-", activated, "-", "-")
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func readContinuousState(r *wire.Reader) (s ContinuousState) {
 func (a *Reply) appendContinuous(b []byte) []byte {
 	if g := &a.Continuous; g.Product != 0 {
 		value := wire.Flags(wire.Uint(make([]byte, 0, 24), g.Product), g.Confirm)
-		value = wire.Uint(wire.Millis(wire.Uint(value, g.Watts), g.Lease), g.Coming)
+		value = wire.Uint(wire.Uint(wire.Millis(wire.Uint(value, g.Watts), g.Lease), g.Room), g.Coming)
 		b = appendOption(b, optionGrant, wire.Uint(wire.Millis(value, g.In), g.TallyEvery/time.Second))
 	}
 	if a.TalliesSaved {
@@ -99,7 +99,7 @@ func (a *Reply) appendContinuous(b []byte) []byte {
 func readContinuousGrant(r *wire.Reader) (g ContinuousGrant) {
 	g.Product = plan.ContinuousProduct(r.UpTo(math.MaxUint8))
 	r.Flags(&g.Confirm)
-	g.Watts, g.Lease, g.Coming, g.In = readWatts(r), r.Millis(), readWatts(r), r.Millis()
+	g.Watts, g.Lease, g.Room, g.Coming, g.In = readWatts(r), r.Millis(), readWatts(r), readWatts(r), r.Millis()
 	g.TallyEvery = time.Duration(r.UpTo(uint64(MaxTallyEvery/time.Second))) * time.Second
 	if g.Product == 0 {
 		return ContinuousGrant{}

@@ -48,7 +48,7 @@ func TestContinuousOptionsComeBackAsTheyWereSent(t *testing.T) {
 			t.Fatalf("the next request inherits %+v: %v", got, err)
 		}
 
-		a := Reply{TalliesSaved: true, Continuous: ContinuousGrant{plan.Continuous{Product: plan.ContinentalFCR, Watts: watts(), Lease: time.Minute, Coming: watts(), In: time.Hour}, true, time.Hour}}
+		a := Reply{TalliesSaved: true, Continuous: ContinuousGrant{plan.Continuous{Product: plan.ContinentalFCR, Watts: watts(), Lease: time.Minute, Room: watts(), Coming: watts(), In: time.Hour}, true, time.Hour}}
 		if heard := new(Reply); heard.Decode(a.Append(nil)) != nil || *heard != a {
 			t.Fatalf("sent %+v, got %+v", a, heard)
 		}

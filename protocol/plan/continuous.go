@@ -113,17 +113,19 @@ type Continuous struct {
 	Watts unit.Watts
 	// Lease runs from when the device first sent that request.
 	Lease time.Duration
-	// Coming is the share for which the home should have room and charge, In so long from that request. It commands no response.
-	// The home keeps that room out of its offer for dips, and offers no more than it here. So the two offers never overlap.
+	// Room is the share for which the home should keep power free. It leaves that out of its offer for dips, and offers
+	// no more than it here. So the two offers never overlap.
+	Room unit.Watts
+	// Coming is the share for which the home should have the charge, In so long from that request. Neither commands a response.
 	Coming unit.Watts
 	In     time.Duration
 }
 
 // Reserved returns the watts for which the home keeps room.
-func (c Continuous) Reserved() unit.Watts { return max(c.Watts, c.Coming) }
+func (c Continuous) Reserved() unit.Watts { return max(c.Watts, c.Room) }
 
 // AllowsContinuous reports whether a continuous plan fits the envelope and the rating (promise 9).
 func (e *Envelope) AllowsContinuous(c Continuous, rating unit.Watts) bool {
-	return c.Product != 0 && c.Product == e.Continuous && c.Reserved() <= rating &&
+	return c.Product != 0 && c.Product == e.Continuous && max(c.Reserved(), c.Coming) <= rating &&
 		c.Lease <= min(e.Lease, LongestContinuousLease) && c.In <= Notice(c.Product.Terms().Endurance)
 }

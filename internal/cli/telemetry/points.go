@@ -7,6 +7,7 @@ import (
 	"prearm/api"
 	"prearm/internal/sys/iec104"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 // Points returns every point of the given regions, in an order that never changes. An address is 1,000 times the region's
@@ -33,6 +34,28 @@ func Points(t api.Telemetry, regions []string) (points []iec104.Point) {
 				points = append(points, p)
 			}
 		}
+		points = appendContinuous(points, 1000*(n+1), r)
 	}
 	return append(points, iec104.Point{Address: 1, Value: float32(t.Hz), Invalid: t.Hz == 0})
+}
+
+// firstContinuous is added to a continuous product's own number, which leaves room for more presets.
+const firstContinuous = 50
+
+// appendContinuous appends the three figures that a continuous product has, under the same numbers: the response, what is held, and what is sold.
+func appendContinuous(points []iec104.Point, base int, r api.RegionTelemetry) []iec104.Point {
+	for _, product := range contract.ContinuousPresets {
+		c := api.ContinuousTelemetry{Activated: new(unit.Watts)}
+		if r.Continuous != nil && r.Continuous.Product == product {
+			c = *r.Continuous
+		}
+		for i, figure := range []*unit.Watts{c.Activated, &c.Held, &c.Sold} {
+			p := iec104.Point{Address: uint32(base + 10*(firstContinuous+int(product)) + 3 + i), Invalid: !r.Whole || figure == nil}
+			if figure != nil {
+				p.Value = float32(figure.MW())
+			}
+			points = append(points, p)
+		}
+	}
+	return points
 }

@@ -86,6 +86,8 @@ type Assignment struct {
 	// Devices, unless zero, is how many the shard was founded for. It sizes the fallbacks in their credentials.
 	Devices int
 	Outlook Outlook
+	// Continuous is nil unless the envelope names a continuous product. It changes within a revision.
+	Continuous *Continuous `json:",omitempty"`
 }
 
 // Later reports whether o is of a later epoch or revision than old.
@@ -98,7 +100,7 @@ func (o Assignment) Later(old Assignment) bool {
 func (o Assignment) Supersedes(old Assignment) bool {
 	rescheduled := o.Share != old.Share || o.Terms.Product != old.Terms.Product || o.Band != old.Band || o.Widening.Sustain != old.Widening.Sustain ||
 		o.Mixed != old.Mixed || o.Awaiting != old.Awaiting || o.Yielding != old.Yielding || o.ShrinksAt != old.ShrinksAt || o.Falling != old.Falling || o.Leeway != old.Leeway || o.Kept != old.Kept ||
-		o.Resale != old.Resale || o.FleetResale != old.FleetResale || o.Outlook != old.Outlook
+		o.Resale != old.Resale || o.FleetResale != old.FleetResale || o.Outlook != old.Outlook || !o.Continuous.equal(old.Continuous)
 	return o.Revision != 0 && (o.Later(old) || !old.Later(o) && rescheduled)
 }
 

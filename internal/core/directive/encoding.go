@@ -18,7 +18,10 @@ func AppendAssignment(b []byte, o Assignment) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, o.Epoch), o.Share), o.Devices)
 	swaps, hasBands := o.Kept != 0 || o.TurnedAt != 0, o.Band != 0 || o.FirstBand != 0
 	named := o.TurnedFrom != contract.Product{}
-	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold, o.Staggered, o.Awaiting, o.SlowRestore, o.Mixed, swaps, hasBands, named, o.ThiefsLease != 0, o.Yielding, o.Split, o.Group != "")
+	b = wire.Flags(wire.Uint(wire.Uint(b, o.Cover), o.Loss), o.Hold, o.Staggered, o.Awaiting, o.SlowRestore, o.Mixed, swaps, hasBands, named, o.ThiefsLease != 0, o.Yielding, o.Split, o.Group != "", o.Continuous != nil)
+	if o.Continuous != nil {
+		b = o.Continuous.append(b)
+	}
 	if o.Group != "" {
 		b = wire.Bytes(b, o.Group)
 	}
@@ -62,8 +65,11 @@ func ReadAsFarAsTerms(r *wire.Reader) (o Assignment) {
 	o.Epoch, o.Share, o.Devices = r.Uint(), unit.Watts(r.Uint()), int(r.Uint())
 	o.Cover = int(r.UpTo(contract.MaxCover))
 	o.Loss = r.Uint()
-	var swaps, hasBands, named, robbed, grouped bool
-	if r.Flags(&o.Hold, &o.Staggered, &o.Awaiting, &o.SlowRestore, &o.Mixed, &swaps, &hasBands, &named, &robbed, &o.Yielding, &o.Split, &grouped); grouped {
+	var swaps, hasBands, named, robbed, grouped, continuous bool
+	if r.Flags(&o.Hold, &o.Staggered, &o.Awaiting, &o.SlowRestore, &o.Mixed, &swaps, &hasBands, &named, &robbed, &o.Yielding, &o.Split, &grouped, &continuous); continuous {
+		o.Continuous = readContinuous(r)
+	}
+	if grouped {
 		o.Group = string(r.Bytes())
 	}
 	if robbed {

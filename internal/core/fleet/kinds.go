@@ -40,6 +40,8 @@ var kinds = []anyKind{
 	},
 	kind[NoBlock]{under: "NoBlock", role: Operate, config: true, about: "contract/", do: plainly((*State).findNoBlock)},
 	kind[Advance]{under: "Advance", do: func(s *State, x *Advance, c *Command) (string, *Refusal) { return s.advance(x, s.now(c)), nil }},
+	kind[ContinuousBooking]{under: "BookContinuous", role: Operate, config: true, about: "continuous/", do: plainly((*State).bookContinuous)},
+	kind[Lending]{under: "Lend", do: (*State).lend},
 	kind[Widen]{begins: "Widen", config: true, do: plainly(func(s *State, x *Widen) (string, *Refusal) { return s.widen(x.Signed) })},
 	kind[Test]{under: "Test", config: true, about: "test/", do: plainly(func(s *State, x *Test) (string, *Refusal) { return s.orderTest(x.Signed, x.Region) })},
 	kind[StopTest]{under: "StopTest", role: Operate, config: true, about: "test/", do: surely(func(s *State, _ *StopTest) string { return s.stopTest() })},
@@ -133,56 +135,58 @@ var kinds = []anyKind{
 	},
 }
 
-func (*Acknowledge) isChange()  {}
-func (*Advance) isChange()      {}
-func (*Amend) isChange()        {}
-func (*Armed) isChange()        {}
-func (*Arming) isChange()       {}
-func (*Bar) isChange()          {}
-func (*Close) isChange()        {}
-func (*Confirmation) isChange() {}
-func (*Declare) isChange()      {}
-func (*Deny) isChange()         {}
-func (*Division) isChange()     {}
-func (*Exclude) isChange()      {}
-func (*Expire) isChange()       {}
-func (*Extension) isChange()    {}
-func (*FileAlmanac) isChange()  {}
-func (*FileEarnings) isChange() {}
-func (*Founding) isChange()     {}
-func (*Grant) isChange()        {}
-func (*Link) isChange()         {}
-func (*Loss) isChange()         {}
-func (*Measure) isChange()      {}
-func (*Move) isChange()         {}
-func (*NoBlock) isChange()      {}
-func (*Ordering) isChange()     {}
-func (*Propose) isChange()      {}
-func (*Provider) isChange()     {}
-func (*Publish) isChange()      {}
-func (*Rebalance) isChange()    {}
-func (*Receipt) isChange()      {}
-func (*Reclaim) isChange()      {}
-func (*Reclaimed) isChange()    {}
-func (*Rekey) isChange()        {}
-func (*Removal) isChange()      {}
-func (*Reopen) isChange()       {}
-func (*Replace) isChange()      {}
-func (*Rerouting) isChange()    {}
-func (*ResetTokens) isChange()  {}
-func (*Reshape) isChange()      {}
-func (*Retain) isChange()       {}
-func (*Retirement) isChange()   {}
-func (*Retract) isChange()      {}
-func (*Revise) isChange()       {}
-func (*Rotate) isChange()       {}
-func (*Seen) isChange()         {}
-func (*Shelving) isChange()     {}
-func (*SignIn) isChange()       {}
-func (*StopTest) isChange()     {}
-func (*Test) isChange()         {}
-func (*TimeZone) isChange()     {}
-func (*TrustWall) isChange()    {}
-func (*Upgrade) isChange()      {}
-func (*Widen) isChange()        {}
-func (*Withdraw) isChange()     {}
+func (*Acknowledge) isChange()       {}
+func (*Advance) isChange()           {}
+func (*Amend) isChange()             {}
+func (*Armed) isChange()             {}
+func (*Arming) isChange()            {}
+func (*Bar) isChange()               {}
+func (*Close) isChange()             {}
+func (*Confirmation) isChange()      {}
+func (*ContinuousBooking) isChange() {}
+func (*Declare) isChange()           {}
+func (*Deny) isChange()              {}
+func (*Division) isChange()          {}
+func (*Exclude) isChange()           {}
+func (*Expire) isChange()            {}
+func (*Extension) isChange()         {}
+func (*FileAlmanac) isChange()       {}
+func (*FileEarnings) isChange()      {}
+func (*Founding) isChange()          {}
+func (*Grant) isChange()             {}
+func (*Lending) isChange()           {}
+func (*Link) isChange()              {}
+func (*Loss) isChange()              {}
+func (*Measure) isChange()           {}
+func (*Move) isChange()              {}
+func (*NoBlock) isChange()           {}
+func (*Ordering) isChange()          {}
+func (*Propose) isChange()           {}
+func (*Provider) isChange()          {}
+func (*Publish) isChange()           {}
+func (*Rebalance) isChange()         {}
+func (*Receipt) isChange()           {}
+func (*Reclaim) isChange()           {}
+func (*Reclaimed) isChange()         {}
+func (*Rekey) isChange()             {}
+func (*Removal) isChange()           {}
+func (*Reopen) isChange()            {}
+func (*Replace) isChange()           {}
+func (*Rerouting) isChange()         {}
+func (*ResetTokens) isChange()       {}
+func (*Reshape) isChange()           {}
+func (*Retain) isChange()            {}
+func (*Retirement) isChange()        {}
+func (*Retract) isChange()           {}
+func (*Revise) isChange()            {}
+func (*Rotate) isChange()            {}
+func (*Seen) isChange()              {}
+func (*Shelving) isChange()          {}
+func (*SignIn) isChange()            {}
+func (*StopTest) isChange()          {}
+func (*Test) isChange()              {}
+func (*TimeZone) isChange()          {}
+func (*TrustWall) isChange()         {}
+func (*Upgrade) isChange()           {}
+func (*Widen) isChange()             {}
+func (*Withdraw) isChange()          {}

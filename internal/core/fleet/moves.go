@@ -338,6 +338,8 @@ func (s *State) retire(x *Retirement) (string, *Refusal) {
 		return "", refuse(Conflict, "%q is the only region: add another first", x.Region)
 	case sold > 0:
 		return "", refuse(Conflict, "region %q has a share of up to %g MW: set it to 0, in every block too", x.Region, sold.MW())
+	case c.sellsContinuous(region, s.Time):
+		return "", refuse(Conflict, "region %q has sold %v, or still holds some: cancel its sales with results of 0 MW, and wait for one lease", x.Region, c.Widest().Continuous)
 	case c.Rollout.Limit[x.Region] > 0 || c.Proposal != nil:
 		return "", refuse(Conflict, "the contract is still changing: try again when prearm status no longer says so")
 	case slices.ContainsFunc(c.Topology.Routes, func(r topology.Route) bool { return slices.Contains(region.Shards, r.To) }):

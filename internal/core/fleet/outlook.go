@@ -20,10 +20,7 @@ func (c *Config) outlook(region topology.Region, id shard.ID, now unit.UTC, pres
 	if slices.Contains(s.StoodDown, region.Name) {
 		return o
 	}
-	percent := 100
-	if len(c.Topology.Regions) > 1 || len(region.Shards) > 1 {
-		percent += s.Standing.Cover(region.Name)
-	}
+	percent := c.percentWithCover(region)
 	saleAt := func(t unit.UTC) directive.Sale {
 		block, _ := s.BlockAt(t)
 		sale := block.SaleOf(region.Name, s.Standing)
@@ -42,4 +39,12 @@ func (c *Config) outlook(region topology.Region, id shard.ID, now unit.UTC, pres
 		}
 	}
 	return o
+}
+
+// percentWithCover returns the percentage of its share that a region's homes should be ready for.
+func (c *Config) percentWithCover(region topology.Region) int {
+	if len(c.Topology.Regions) > 1 || len(region.Shards) > 1 {
+		return 100 + c.Schedule.Standing.Cover(region.Name)
+	}
+	return 100
 }

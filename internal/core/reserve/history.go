@@ -55,6 +55,12 @@ func (m *Minutes) Add(c *api.Capacity) (ended *fleet.Minute) {
 			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, ready.Fit(r.Product, ready.OfferFor(r.Product))))
 		}
 	}
+	for i := 0; c.Continuous != nil && i < len(c.Continuous.Regions); i++ {
+		if r := c.Continuous.Regions[i]; !r.Unheard {
+			offers := fleet.OffersOf(r.Name, c.Continuous.Product.String())
+			m.open[offers] = m.open[offers].Plus(trend.Reading(minute, r.Reach))
+		}
+	}
 	return ended
 }
 

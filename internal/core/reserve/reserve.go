@@ -30,6 +30,7 @@ func (r *Reading) mayBeLearning(config *fleet.Config) bool {
 // Read sums the shards' readings, which were asked for at began. A shard that did not answer adds nothing to the floor (promise 2).
 func Read(config *fleet.Config, readings []Reading, began unit.UTC, now fleet.Now) api.Capacity {
 	c := capacityOf(config.ShownAt(now), readings, began)
+	addContinuous(&c, config, readings, began)
 	c.Warnings = append(c.Warnings, testWarnings(config, began)...)
 	if config.Proposal != nil {
 		showProposal(&c, config.At(now), readings, began)

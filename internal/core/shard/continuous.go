@@ -1,9 +1,16 @@
 package shard
 
-import "prearm/protocol/unit"
+import (
+	"prearm/internal/core/continuous"
+	"prearm/internal/core/moves"
+)
 
-// continuousFloor returns the shares of the continuous plans that homes surely hold.
-func (s *Shard) continuousFloor() unit.Watts { return 0 }
-
-// continuousShare returns one home's part of that.
-func (s *Shard) continuousShare(position int) unit.Watts { return 0 }
+// serveContinuous serves what a new request says of a home's continuous plan.
+func (s *Shard) serveContinuous(position int) {
+	c := &s.contacts[position]
+	home := continuous.Home{Rating: c.rating, Leaving: c.travel.Presence() == moves.Leaving}
+	if !c.benched() && !s.ledger.Account(position).Switched {
+		home.Most = c.rated(false).most
+	}
+	c.next = s.continuous.CheckIn(position, &s.request, home, c.next)
+}

@@ -116,6 +116,7 @@ func (s *Shard) stopServing(i int) {
 	s.contacts[i].rating = 0
 	s.roster.StopServing(i)
 	s.ledger.Close(i)
+	s.continuous.Close(i)
 	s.readings.Drop(i)
 	s.setSuspended(i, false)
 }

@@ -47,7 +47,7 @@ func (s *Shard) presence(id checkin.DeviceID) (position int, _ moves.Presence) {
 func (s *Shard) holdsNothing(position int) bool {
 	a := s.ledger.Account(position)
 	shedsFallback := a.Fallback > 0 && s.contacts[position].fallbacks.limit > 0 && a.Sure()
-	return a.Ceiling().Watts == 0 && !shedsFallback && (!a.InDip() || !a.Sure() || s.ledger.Belied(a))
+	return a.Ceiling().Watts == 0 && !s.continuous.MayHold(position) && !shedsFallback && (!a.InDip() || !a.Sure() || s.ledger.Belied(a))
 }
 
 func (s *Shard) transfer(t *moves.Transfer, at unit.UTC) {

@@ -149,7 +149,15 @@ func (h *Holder) Changing() bool { return h.AtStake > 0 && !h.renewed }
 
 // Limit cuts the lease of a plan, so that it ends before the share may be taken.
 func (h *Holder) Limit(now unit.Instant, lease time.Duration) time.Duration {
-	if h.AtStake == 0 || h.recalled && len(h.claimants) == 0 {
+	if h.recalled && len(h.claimants) == 0 {
+		return lease
+	}
+	return h.Bound(now, lease)
+}
+
+// Bound cuts the lease of a plan, so that it ends before the witnesses can show a lapse, whatever the takers have waived.
+func (h *Holder) Bound(now unit.Instant, lease time.Duration) time.Duration {
+	if h.AtStake == 0 {
 		return lease
 	}
 	return min(lease, h.ends.Sub(now).Truncate(time.Millisecond))

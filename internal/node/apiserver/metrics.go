@@ -168,6 +168,9 @@ func (m metricWriter) cluster(c api.Cluster) {
 
 func (m metricWriter) capacity(c api.Capacity) {
 	m.flag("contract_changing", "Whether a change of contract is waiting for shards to shrink.", c.Change != nil)
+	if c.Continuous != nil {
+		m.continuous(c.Continuous)
+	}
 	for _, r := range c.Regions {
 		gauge := func(name, help string, value float64) { m.gauge("region_"+name, help, value, "region", r.Name) }
 		gauge("share_watts", "What the contract asks of the region, even while it is stood down.", float64(r.Sold()))

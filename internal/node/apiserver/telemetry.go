@@ -30,18 +30,24 @@ func (s *Server) telemetry(ctx context.Context, _ *struct{}) (*body[api.Telemetr
 	brief, cancel := context.WithTimeout(ctx, telemetryTimeout)
 	defer cancel()
 	var owing settlement.Owing
+	var frequency unit.Millihertz
 	var asking sync.WaitGroup
 	asking.Go(func() { owing, _ = s.cfg.Fleet.Owing(brief, fleet.OwingQuery{Sold: sold, Now: now}) })
 	asking.Go(func() {
 		trace, _ := s.cfg.Fleet.Frequency(brief, now.Add(-freshSample))
 		for _, sample := range trace {
 			if sample.At <= now.Add(unit.MeterTolerance) {
-				t.Hz = s.side().Hz(sample.Frequency)
+				t.Hz, frequency = s.side().Hz(sample.Frequency), sample.Frequency
 			}
 		}
 	})
 	readings := s.readFloors(ctx, config.Topology, telemetryTimeout)
 	asking.Wait()
 	t.Regions = each(config.Regions(), func(region string) api.RegionTelemetry { return reserve.Telemetry(region, sold, owing, readings, now) })
+	if c := reserve.Continuous(config, readings, now); c.Product != 0 {
+		for i, r := range c.Regions {
+			t.Regions[i].Continuous = reserve.ContinuousTelemetry(c.Product, r, frequency)
+		}
+	}
 	return reply(t, nil)
 }

@@ -16,6 +16,7 @@ import (
 const (
 	leaderInterval     = 200 * time.Millisecond
 	noteClocksInterval = 15 * time.Second
+	lendingInterval    = 500 * time.Millisecond
 	shardTimeout       = time.Second
 	// meterGrace is how long a live meter may take to be heard by a node that has just started.
 	meterGrace = 15 * time.Second
@@ -75,10 +76,24 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	return err
 }
 
+// lendRoom moves the room of the continuous product between shards, if their summaries or its sales call for that.
+func (s *Server) lendRoom(ctx context.Context) error {
+	config, clocks := s.committed(), s.cfg.Mesh.Clocks()
+	if config == nil {
+		return nil
+	}
+	lending := config.NextLending(fleet.NowBy(clocks.Cluster, clocks.MeterHeld), s.cfg.Shards.Lately)
+	if lending == nil || clocks.MeterHeld == 0 && s.awaitsMeter(ctx, config) {
+		return nil
+	}
+	_, err := s.propose(fleet.Command{Actor: Itself, Change: lending})
+	return err
+}
+
 // awaitsMeter reports whether this node has only just started, in a cluster that has blocks and has had a live meter.
 // No share grows meanwhile: after a power cut every clock may be wrong, and only the meter can say so.
 func (s *Server) awaitsMeter(ctx context.Context, config *fleet.Config) (awaits bool) {
-	if time.Since(s.started) < meterGrace && len(config.Schedule.Blocks) > 0 {
+	if time.Since(s.started) < meterGrace && len(config.Schedule.Blocks)+len(config.Continuous) > 0 {
 		_ = s.read(ctx, func(state *fleet.State) { awaits = len(state.Meter.Ties) > 0 && !state.Meter.TrustWall })
 	}
 	return awaits

@@ -105,13 +105,13 @@ func (s *Server) Floors(ctx context.Context, ids []shard.ID, timeout time.Durati
 func asOfAsking(answers map[shard.ID]*summaryAnswer) map[shard.ID]*shard.Summary {
 	armed := 0
 	for _, a := range answers {
-		if a.Summary.Whole().Total > 0 {
+		if a.Summary.Whole().Any() {
 			armed++
 		}
 	}
 	heard := make(map[shard.ID]*shard.Summary, len(answers))
 	for id, a := range answers {
-		if armed > 1 && a.Summary.Whole().Total > 0 {
+		if armed > 1 && a.Summary.Whole().Any() {
 			i := slices.IndexFunc(a.Lows, func(l low) bool { return l.For >= a.took+2*plan.Drift(a.took) })
 			if i < 0 {
 				continue

@@ -87,6 +87,12 @@ func (s *Server) LastKnown(id shard.ID) (shard.Summary, bool) {
 	return b.Summary, ok
 }
 
+// Lately is [Server.LastKnown], but has nothing of a shard whose summaries have stopped coming.
+func (s *Server) Lately(id shard.ID) (shard.Summary, bool) {
+	b, ok := s.news.of(id)
+	return b.Summary, ok && !b.stopped(s.cfg.Clock.Now())
+}
+
 // assignment returns what is asked of a shard now.
 func (s *Server) assignment(id shard.ID) directive.Assignment {
 	return s.cfg.Assignment(id, s.LastKnown)

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/api"
+	"prearm/api/client"
+	"prearm/protocol/plan"
+)
+
+// continuousNamed returns the continuous preset with a name, in any case, or zero.
+func continuousNamed(name string) plan.ContinuousProduct {
+	p, _ := plan.ContinuousNamed(strings.ToLower(name))
+	return p
+}
+
+// bothDirections are what a market may write in the direction of a symmetric product.
+var bothDirections = []string{"", "both", "symmetric", "symmetrical", "symmetrisk", "up and down", "up/down", "upp och ned"}
+
+// soldBothWays returns the continuous product that a row names, or zero.
+func (f *resultsReader) soldBothWays(name, direction string) (plan.ContinuousProduct, error) {
+	p := continuousNamed(cmp.Or(f.ours[name], name))
+	if p != 0 && !slices.Contains(bothDirections, strings.ToLower(direction)) {
+		return p, fmt.Errorf("direction %q: %v is sold in both at once, so give one row for each period, and write both or nothing", direction, p)
+	}
+	return p, nil
+}
+
+// apart returns the results for dips, and those for a continuous product.
+func (f *resultsReader) apart() (dips []api.Result, continuous []api.ContinuousSale) {
+	for i, r := range f.results {
+		if p := f.continuous[i]; p != 0 {
+			continuous = append(continuous, api.ContinuousSale{From: r.From, To: r.To, Region: r.Region, Product: p, Share: r.Share, Price: r.Price})
+		} else {
+			dips = append(dips, r)
+		}
+	}
+	return dips, continuous
+}
+
+// A booked is what a file of results has left the cluster with. Either part is nil if the file has no row for it.
+type booked struct {
+	*api.ContractStatus
+	Continuous *api.ContinuousReserve `json:"continuous,omitempty"`
+}
+
+// book books both kinds of result. They are two changes, so a file that has both is first rehearsed whole.
+func (s session) book(seller *client.Client, dips []api.Result, continuous []api.ContinuousSale, dryRun bool) (b booked, _ error) {
+	bookDips, bookContinuous := seller.Book, seller.BookContinuous
+	if dryRun {
+		bookDips, bookContinuous = seller.PreviewBooking, seller.PreviewContinuous
+	} else if dips != nil && continuous != nil {
+		if _, err := seller.PreviewContinuous(s.ctx, continuous); err != nil {
+			return b, err
+		}
+	}
+	if dips != nil {
+		status, err := bookDips(s.ctx, dips)
+		if err != nil {
+			return b, err
+		}
+		b.ContractStatus = &status
+	}
+	if continuous == nil {
+		return b, nil
+	}
+	held, err := bookContinuous(s.ctx, continuous)
+	if b.Continuous = &held; err != nil && dips != nil && !dryRun {
+		err = fmt.Errorf("the other rows were booked, but perhaps not those for %v, so book the file again: %w", continuous[0].Product, err)
+	}
+	return b, err
+}
+
+func printContinuousResults(t table, sales []api.ContinuousSale, zone *time.Location) {
+	var results []api.Result
+	for _, s := range sales {
+		results = append(results, api.Result{From: s.From, To: s.To, Region: s.Region, Share: s.Share, Price: s.Price})
+	}
+	t.line("%v, in both directions:", sales[0].Product)
+	printBooked(t, results, zone, func(string) string { return megawatts(0) })
+}
+
+func printContinuous(t table, c *api.ContinuousReserve) {
+	all := api.ContinuousRegion{Name: "all"}
+	for _, r := range c.Regions {
+		all.Sold, all.Armed, all.Ceiling, all.Room, all.Reach = all.Sold+r.Sold, all.Armed+r.Armed, all.Ceiling+r.Ceiling, all.Room+r.Room, all.Reach+r.Reach
+		all.Homes, all.Unheard = all.Homes+r.Homes, all.Unheard || r.Unheard
+	}
+	t.line("\n%s MW armed of %s MW sold (%v), in both directions\n", megawatts(all.Armed), megawatts(all.Sold), c.Product)
+	t.row("REGION", "SOLD MW", "ARMED", "CEILING", "ROOM", "REACH", "BATTERIES")
+	for _, r := range append(slices.Clone(c.Regions), all) {
+		if r.Unheard {
+			t.row(r.Name, megawatts(r.Sold), megawatts(r.Armed)+"+?", "?", megawatts(r.Room), "?", "?")
+		} else {
+			t.row(r.Name, megawatts(r.Sold), megawatts(r.Armed), megawatts(r.Ceiling), megawatts(r.Room), megawatts(r.Reach), r.Homes)
+		}
+	}
+}
+
+func printContinuousTerms(t table, p plan.ContinuousProduct) {
+	terms := p.Terms()
+	t.row("name", p)
+	t.row("manner", "continuous, in both directions")
+	t.row("begins", fmt.Sprintf("%g Hz from nominal", terms.Deadband.Hz()))
+	t.row("full", fmt.Sprintf("%g Hz from nominal", terms.Full.Hz()))
+	t.row("full within", terms.FullWithin)
+	t.row("endurance", terms.Endurance)
+	t.row("power kept to restore charge", fmt.Sprintf("%d%% of the share", terms.KeptPercent))
+}

@@ -1,0 +1,252 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/continuous"
+	"prearm/internal/core/directive"
+	"prearm/internal/core/handover"
+	"prearm/internal/core/room"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// This file books the sales of a continuous product, and lends shards the room for them. Package room has the rule.
+
+const (
+	// roomNotice is how long before a sale its homes keep power free for it. That takes two check-ins, and they lose it for dips meanwhile.
+	roomNotice = time.Minute
+	// reachStillPercent is how far a shard's reach may move before its [Room] follows.
+	reachStillPercent = 4
+)
+
+// A Room is what the fleet group keeps of one shard's part in the continuous product. It outlasts an epoch: whatever
+// was forgotten, the accounts still divide the sale, and no shard raises a share until all have come within theirs.
+type Room struct {
+	Account room.Account
+	// Series is the newest of the shard's lease that was heard of, in Epoch.
+	Epoch, Series uint64 `json:",omitempty"`
+	// Reach is about what its homes could hold, if its region has other shards. The notice of a sale is divided by it.
+	Reach unit.Watts `json:",omitempty"`
+}
+
+// A ContinuousBooking is an auction's results for a continuous product.
+type ContinuousBooking struct{ Results []contract.ContinuousSale }
+
+// A Lending moves room by what the shards have lately said, in one epoch. One that it leaves out is silent.
+type Lending struct {
+	Epoch uint64
+	Heard map[shard.ID]*continuous.Summary
+}
+
+// BookContinuous returns the sales as some results would leave them.
+func (c *Config) BookContinuous(results []contract.ContinuousSale, now unit.UTC) (contract.ContinuousSales, error) {
+	regions, envelope := c.Regions(), c.Widest()
+	for i, r := range results {
+		if err := r.Check(regions, envelope); err != nil {
+			return nil, fmt.Errorf("result %d: %w", i+1, err)
+		}
+	}
+	if len(results) == 0 {
+		return nil, errors.New("there are no results: give at least one")
+	}
+	return c.Continuous.Book(results, now)
+}
+
+func (s *State) bookContinuous(x *ContinuousBooking) (string, *Refusal) {
+	booked, err := s.Config.BookContinuous(x.Results, s.Time)
+	if err != nil {
+		return "", refuse(Invalid, "nothing was booked: %v", err)
+	}
+	s.Config = s.Config.next()
+	s.keepContinuous(booked)
+	span, sold := x.Results[0].Period, 0.0
+	for _, r := range x.Results {
+		span.From, span.To = min(span.From, r.From), max(span.To, r.To)
+		sold += r.Share.MW() * max(r.To.Sub(max(r.From, s.Time)), 0).Hours()
+	}
+	return fmt.Sprintf("booked %d results for %v, from %v to %v, of %.3f MW hours", len(x.Results), x.Results[0].Product, span.From, span.To, sold), nil
+}
+
+// keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.
+func (s *State) keepContinuous(sales contract.ContinuousSales) {
+	var ended contract.ContinuousSales
+	s.Config.Continuous = nil
+	for _, sale := range sales {
+		if sale.To <= s.Time {
+			ended = append(ended, sale)
+		} else {
+			s.Config.Continuous = append(s.Config.Continuous, sale)
+		}
+	}
+	s.fileContinuous(ended)
+}
+
+// sellsContinuous reports whether a region has a sale that has not ended, or homes that may still hold plans for one.
+func (c *Config) sellsContinuous(r topology.Region, now unit.UTC) bool {
+	return slices.ContainsFunc(c.Continuous.In(r.Name), func(s contract.ContinuousSale) bool { return s.To > now }) ||
+		slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return c.Rooms[id].Account.Held() > 0 })
+}
+
+// continuousDue returns what a region owes of the continuous product. While the clocks disagree it is no more than either says (promise 5).
+func (c *Config) continuousDue(region string, now Now) unit.Watts {
+	if slices.Contains(c.Schedule.StoodDown, region) {
+		return 0
+	}
+	return min(c.Continuous.At(region, now.Cluster).Share, c.Continuous.At(region, now.Cluster+now.lead()).Share)
+}
+
+// NextLending returns the command that the shards' latest summaries call for, or nil. lately has none that is stale.
+func (c *Config) NextLending(now Now, lately LastKnown) *Lending {
+	if c.Widest().Continuous == 0 || now.Cluster == 0 {
+		return nil
+	}
+	x := &Lending{Epoch: c.Epoch, Heard: make(map[shard.ID]*continuous.Summary)}
+	for _, id := range c.Topology.Shards() {
+		if m, heard := lately(id); heard && m.Continuous != nil && m.Assignment.Epoch == c.Epoch {
+			x.Heard[id] = m.Continuous
+		}
+	}
+	if maps.Equal(c.roomsAfter(x, now), c.Rooms) {
+		return nil
+	}
+	return x
+}
+
+func (s *State) lend(x *Lending, c *Command) (string, *Refusal) {
+	if x.Epoch == s.Config.Epoch {
+		rooms := s.Config.roomsAfter(x, s.now(c))
+		s.Config = s.Config.next()
+		s.Config.Rooms = rooms
+	}
+	return "", nil
+}
+
+func (c *Config) roomsAfter(x *Lending, now Now) map[shard.ID]Room {
+	rooms, lapsed := make(map[shard.ID]Room), make(map[continuous.Lapse]bool)
+	for _, m := range x.Heard {
+		for i := 0; m != nil && i < len(m.Lapses); i++ {
+			lapsed[m.Lapses[i]] = true
+		}
+	}
+	for _, regions := range c.coverGroups() {
+		for _, region := range regions {
+			for _, id := range region.Shards {
+				r := c.Rooms[id]
+				if m := x.Heard[id]; m != nil {
+					r.hear(m, c.Epoch, len(region.Shards) > 1)
+				} else if r.Epoch == c.Epoch && lapsed[continuous.Lapse{Shard: id, Epoch: r.Epoch, Series: r.Series}] {
+					r.Account.Forfeit()
+				}
+				rooms[id] = r
+			}
+		}
+		for id, account := range c.move(regions, rooms, x.Heard, now) {
+			r := rooms[id]
+			r.Account = account
+			rooms[id] = r
+		}
+	}
+	return rooms
+}
+
+func (r *Room) hear(m *continuous.Summary, epoch uint64, hasSiblings bool) {
+	recalled := min(m.Account.Recalled, r.Account.Lent) // only the lender lends
+	r.Account.Merge(room.Account{Recalled: recalled, Returned: min(m.Account.Returned, recalled)})
+	if r.Epoch != epoch {
+		r.Epoch, r.Series = epoch, 0
+	}
+	r.Series = max(r.Series, m.Series)
+	if hasSiblings && max(m.Reach-r.Reach, r.Reach-m.Reach) > r.Reach.Percent(reachStillPercent) {
+		r.Reach = max(m.Reach, 0)
+	}
+}
+
+// coverGroups returns the regions, by the group within which they cover for each other.
+func (c *Config) coverGroups() map[string][]topology.Region {
+	groups := make(map[string][]topology.Region)
+	for _, r := range c.Topology.Regions {
+		if !r.Retired {
+			name := c.Schedule.Standing.Groups[r.Name]
+			groups[name] = append(groups[name], r)
+		}
+	}
+	return groups
+}
+
+// move returns the accounts of one group's shards, once room has moved among them.
+func (c *Config) move(regions []topology.Region, rooms map[shard.ID]Room, heard map[shard.ID]*continuous.Summary, now Now) map[shard.ID]room.Account {
+	group := make([]room.Region, len(regions))
+	for i, r := range regions {
+		group[i] = room.Region{Sold: c.continuousDue(r.Name, now), Cover: c.Schedule.Standing.Cover(r.Name)}
+		for _, id := range r.Shards {
+			h := room.Holder{Account: rooms[id].Account, Silent: true}
+			if m := heard[id]; m != nil && !m.Learning {
+				h.Can, h.Silent = min(m.Can, contract.MaxShare), false
+			}
+			group[i].Holders = append(group[i].Holders, h)
+		}
+	}
+	room.Move(group)
+	accounts := make(map[shard.ID]room.Account)
+	for i, r := range regions {
+		for j, id := range r.Shards {
+			accounts[id] = group[i].Holders[j].Account
+		}
+	}
+	return accounts
+}
+
+// continuousFor returns a shard's part of the continuous product, or nil if the fleet has none. Room is recalled as
+// though every shard were silent, so shards come down to a smaller sale on time even while the fleet group is away (promise 5).
+func (c *Config) continuousFor(region topology.Region, id shard.ID, now Now) *directive.Continuous {
+	product, own := c.Widest().Continuous, c.Rooms[id]
+	if product == 0 || !slices.Contains(region.Shards, id) {
+		return nil
+	}
+	d := &directive.Continuous{Product: product, Account: own.Account}
+	if own.Epoch == c.Epoch {
+		d.Series = own.Series
+	}
+	if own.Account.Usable() > 0 && now.Cluster != 0 {
+		d.Account = c.move(c.coverGroups()[c.Schedule.Standing.Groups[region.Name]], c.Rooms, nil, now)[id]
+	}
+	if slices.Contains(c.Schedule.StoodDown, region.Name) {
+		return d
+	}
+	running := c.Continuous.At(region.Name, now.Cluster).Share
+	for _, sale := range c.Continuous.In(region.Name) {
+		in := sale.From.Sub(now.Cluster)
+		if sale.To <= now.Cluster || in > plan.Notice(product.Terms().Endurance) {
+			continue
+		}
+		if d.Coming = max(d.Coming, sale.Share); in <= roomNotice {
+			d.Room = d.Coming
+		}
+		if d.From == 0 && sale.Share > running {
+			d.From = sale.From
+		}
+	}
+	d.Room, d.Coming = c.partByReach(region, id, d.Room), c.partByReach(region, id, d.Coming)
+	return d
+}
+
+// partByReach returns a shard's part of its region's sale, with what it may have to cover.
+func (c *Config) partByReach(region topology.Region, id shard.ID, sale unit.Watts) unit.Watts {
+	sale = sale.Percent(c.percentWithCover(region))
+	var all unit.Watts
+	for _, other := range region.Shards {
+		all += c.Rooms[other].Reach
+	}
+	if all == 0 {
+		return c.partOf(region, id, sale)
+	}
+	return handover.Portion(sale, c.Rooms[id].Reach, all)
+}
