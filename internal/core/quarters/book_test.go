@@ -413,6 +413,10 @@ func TestTalliesExpireWithReportsAndAreExportedAsTheyWereSaved(t *testing.T) {
 	r.hold(0, 1000)
 	r.runUntil(quarter)
 	r.send(0, r.tally(7, 0, quarter, 3000))
+	var salvaged strings.Builder
+	if table := NewTalliesCSV(&salvaged); table.Write(5, r.book.Unfiled()) != nil || table.Close() != nil || !strings.Contains(salvaged.String(), ",900,0,3000,") {
+		t.Errorf("the state gives %q", &salvaged)
+	}
 	r.shares[0] = 0
 	r.runUntil(8 * quarter)
 	exported := func(before time.Duration) (rows []string, left int) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"prearm/internal/core/deposit"
 	"prearm/internal/core/tally"
 	"prearm/protocol/checkin"
 )
@@ -31,6 +32,14 @@ func (f TalliesCSV) Write(index uint64, data []byte) error {
 		cells := []string{strconv.FormatUint(index, 10), id.String(), whole(t.Number), whole(t.From.Era), t.From.Time.String(), whole(t.Length / time.Second), whole(t.Unmeasured / time.Second)}
 		_ = f.out.Write(AppendMeans(cells, t.Means))
 	}), f.out.Error())
+}
+
+// Unfiled returns the tallies that are not yet in the history, as a deposit for [TalliesCSV.Write], or nil.
+func (b *Book) Unfiled() []byte {
+	if len(b.page.Data) == 0 {
+		return nil
+	}
+	return appendRecords([]byte(deposit.TalliesMark), b.page, nil)
 }
 
 // Close ends the file. It does not close what the file is written to.

@@ -38,5 +38,8 @@ func (s *Shard) BeginWeights(q earnings.OffersQuery) *quarters.WeightsReader {
 	return s.quarters.BeginWeights(q, &s.log, &s.roster)
 }
 
+// UnfiledTallies is [quarters.Book.Unfiled].
+func (s *Shard) UnfiledTallies() []byte { return s.quarters.Unfiled() }
+
 // Index returns that of the last entry.
 func (s *Shard) Index() uint64 { return s.log.Index }
