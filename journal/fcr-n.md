@@ -57,3 +57,32 @@ Each check-in has the seconds since the last, at about two bytes each. The shard
 - **Traces are not signed.** That would put a signature on every renewal. No pay depends on them, but a stolen node can falsify the log until it is replaced.
 - **The baseline includes any response to a dip.** So the log shows FCR-N alone, as an event's report shows FCR-D alone. One cluster does not know what the other side's asked for.
 - **A second is right if the line asked for that power within the product's speed.** Against the same second of the meter, a fleet that is two seconds late would be blamed for what the buyer allows.
+
+## The books
+
+A shard keeps them in [`quarters`](../internal/core/quarters), which is one byte of its snapshot until a home speaks of the product. The fleet group keeps past sales and each second's frequency in its *almanac*.
+
+| choice | what lost, and why |
+|---|---|
+| **A tally's weight for pay is worked out as it is saved** | Dividing money by the records, which the first plan did. One home's month would then read all of its shard's tallies, 2.6 GB. Weights are filed as offers are, so the same code divides both |
+| **A home is paid for each second once, by a mark in time** | Dropping copies by their numbers. A rolled-back disk uses numbers again, and a liar can make up as many as it likes. The mark is in the cluster's time with its steps back taken out, and goes with a home that moves |
+| **A restore lets the mark leave one hole** | A plain mark. A home sends its newest tallies before it learns of the restore, so the older ones that it then sends again would have looked like copies |
+| **An error of 5% of the share costs a home nothing** | The plain part, 1 − error ÷ owed. Homes with no share count in full, so every sound battery would have lost by being given one |
+| **A tally with no date at all is `unplaced` only in the quarter-hour that it names** | Doubting every quarter-hour that it could be in, which is all of them. One tally from a forgotten era would have spoilt all of its home's records |
+| **The long trace is a tape of what was done to the meter's own trace** | Taking samples as they are posted. The meter moves, replaces and refuses samples by many rules, and the tape follows them all with four calls. It is only ever added to, so a correction needs no old page |
+| **The meter's readings of the nodes' clocks are filed with it** | Relying on those in the state. They are thinned out within weeks, and a clock may drift 0.1%, so with no reading within a quarter-hour an old log would have turned into gaps |
+| **A shard that does not answer fails the request** | A gap. A file for the grid operator would then depend on the moment at which it was saved. Only the alarm takes silence for a gap |
+
+The floor is noted at each entry, for the time since the one before. So a shard that was down until its leases ended would have logged "nothing armed, nothing given", when its homes gave power for two minutes more. Such seconds are marked as gaps, and earn nothing.
+
+With weights, the rolls of who held a share and the archive's keys, a home's quarter-hour takes 19.9 bytes. That is **0.75 TB** for 13 months of a million homes, on each replica (`TestThirteenMonthsOfAMillionHomesTakeUnderATerabyte`, with 2,000 homes and drawn figures).
+The log does not grow with the homes, and was not measured. An hour of the trace takes under 5.5 kB, besides its readings of clocks.
+
+Reading the code for offers showed a fault in the money for dips: it asked only the shards that a region was founded with, so homes in any later one earned nothing. `TestHomesInAShardThatCameOfASplitEarnAsMuchAsOlderOnes` holds the fix.
+
+**Not done.**
+
+- What was armed in a time that a restore forgot is not rebuilt from the tallies, and a past sale cannot be declared. That time is `undecided` for good.
+- `prearm salvage` writes forgotten tallies out, but `device resave` does not save them again.
+- A change of leader loses the traces that homes had dated by the old one, up to 25 s of them. They could be taken if the clock had not stepped.
+- The log is not in a retention export. It is deleted fourteen months after the tallies.

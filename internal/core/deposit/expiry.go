@@ -18,9 +18,14 @@ type Expiry struct {
 func (e Expiry) Minutes() [][2]int64 {
 	tallied := e.Dated - int64(TalliesKept.Minutes())
 	return [][2]int64{
-		{0, e.Dated - 1}, {VagueMinutes, e.Vague - 1}, {TallyMinutes, TallyMinutes + tallied}, {OfferMinutes, OfferMinutes + tallied},
+		{0, e.Dated - 1},
+		{VagueMinutes, e.Vague - 1},
+		{TallyMinutes, TallyMinutes + tallied},
+		{OfferMinutes, OfferMinutes + tallied},
 		// A tally's key is the start of its quarter-hour, all of which must have passed.
-		{RecordMinutes, RecordMinutes + e.Dated - int64(plan.Quarter.Minutes())}, {LogMinutes, LogMinutes + tallied}, {WeightMinutes, WeightMinutes + tallied},
+		{RecordMinutes, RecordMinutes + e.Dated - int64(plan.Quarter.Minutes())},
+		{LogMinutes, LogMinutes + tallied},
+		{WeightMinutes, WeightMinutes + tallied},
 	}
 }
 

@@ -117,7 +117,8 @@ func metered() (e timeline.Evidence) {
 func (r *rig) feed(g interface {
 	Minutes() [][2]int64
 	Add([]byte) error
-}) {
+},
+) {
 	for _, d := range r.archive {
 		asked := func(key int64) bool {
 			return slices.ContainsFunc(g.Minutes(), func(keys [2]int64) bool { return keys[0] <= key && key <= keys[1] })

@@ -20,8 +20,8 @@ import (
 	"prearm/protocol/warrant"
 )
 
-// A follower is a home that holds whatever continuous plan it is granted, and gives a part of what the line asks for.
-type follower struct {
+// A regulator is a home that holds whatever continuous plan it is granted, and gives a part of what the line asks for.
+type regulator struct {
 	*home
 	held    checkin.ContinuousState
 	percent int
@@ -34,15 +34,15 @@ func swaying(t unit.UTC) unit.Millihertz {
 	return plan.Nominal + unit.Millihertz(math.Round(60*math.Sin(float64(t/1000%3600)/40)))
 }
 
-func (w *world) followers(region string, n int) (all []*follower) {
+func (w *world) regulators(region string, n int) (all []*regulator) {
 	for _, h := range w.homes(region, n) {
-		all = append(all, &follower{home: h, percent: 100, held: checkin.ContinuousState{Product: plan.FCRN, Offer: share, Reach: share}})
+		all = append(all, &regulator{home: h, percent: 100, held: checkin.ContinuousState{Product: plan.FCRN, Offer: share, Reach: share}})
 	}
 	return all
 }
 
 // speak sends the seconds since it last did, and takes and acknowledges a plan.
-func (w *world) speak(f *follower, tallies ...checkin.Tally) {
+func (w *world) speak(f *regulator, tallies ...checkin.Tally) {
 	w.Helper()
 	q, now := checkin.Request{Continuous: f.held, Tallies: tallies}, unit.FromTime(time.Now())/1000*1000
 	var seconds []checkin.TraceSecond
@@ -63,8 +63,8 @@ func (w *world) speak(f *follower, tallies ...checkin.Tally) {
 	}
 }
 
-// follow runs homes and a live meter until a time.
-func (w *world) follow(homes []*follower, until time.Time) {
+// regulate runs homes and a live meter until a time.
+func (w *world) regulate(homes []*regulator, until time.Time) {
 	w.Helper()
 	reader := w.ClockReader()
 	for time.Now().Before(until) {
@@ -93,7 +93,7 @@ func (w *world) sellFCRN(length time.Duration) (quarter time.Time) {
 	return quarter
 }
 
-func (f *follower) tally(from time.Time, length time.Duration, offered, missed unit.Watts) checkin.Tally {
+func (f *regulator) tally(from time.Time, length time.Duration, offered, missed unit.Watts) checkin.Tally {
 	means := checkin.Means{Offered: offered, Held: 2000, OwedUp: 400, OwedDown: 300, Up: 400 - missed, Down: 300, Error: missed}
 	return checkin.Tally{Number: 1, From: checkin.Moment{Era: f.era, Time: unit.FromTime(from)}, Length: length, Means: means}
 }
@@ -108,9 +108,9 @@ func (w *world) recordsIn(region string, at time.Time) (shown []string) {
 
 func TestAContinuousProductIsLoggedScoredRecordedAndPaid(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
-		homes := w.followers("coast", 3)
+		homes := w.regulators("coast", 3)
 		quarter := w.sellFCRN(5 * time.Minute)
-		w.follow(homes, quarter.Add(6*time.Minute+20*time.Second))
+		w.regulate(homes, quarter.Add(6*time.Minute+20*time.Second))
 
 		for _, s := range must(w.MeasuredLog(w.ctx, "coast", quarter.Add(2*time.Minute), quarter.Add(5*time.Minute))) {
 			f := swaying(unit.FromTime(s.At))
@@ -162,19 +162,19 @@ func TestAContinuousProductIsLoggedScoredRecordedAndPaid(t *testing.T) {
 func TestAFleetThatStraysRaisesAnAlarmAndItsTalliesOutlastAMoveAndARestoreUntilTheyAreExported(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	inWorld(t, 5, func(w *world) {
-		homes := w.followers("coast", 3)
+		homes := w.regulators("coast", 3)
 		quarter := w.sellFCRN(8 * time.Minute)
 		homes[0].percent = 50
-		w.follow(homes, quarter.Add(8*time.Minute))
+		w.regulate(homes, quarter.Add(8*time.Minute))
 		if alarms := must(w.Alarms(w.ctx)); !slices.ContainsFunc(alarms, func(a api.Alarm) bool { return a.Code == "line_strayed" && a.Subject == "SE4" }) {
 			w.Errorf("the alarms are %+v", alarms)
 		}
-		w.follow(homes, quarter.Add(10*time.Minute))
+		w.regulate(homes, quarter.Add(10*time.Minute))
 		moved := homes[0].tally(quarter.Add(time.Minute), 8*time.Minute, 3000, 0)
 		w.speak(homes[1], homes[1].tally(quarter.Add(time.Minute), 8*time.Minute, 2000, 0))
 		w.move(homes[0].home, "north")
 		w.speak(homes[0], moved)
-		w.follow(nil, quarter.Add(18*time.Minute))
+		w.regulate(nil, quarter.Add(18*time.Minute))
 		scores := must(w.QuarterScores(w.ctx, quarter, time.Now()))
 
 		var backup bytes.Buffer
