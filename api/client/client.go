@@ -260,7 +260,7 @@ func (c *Client) try(ctx context.Context, node string, r request, payload []byte
 	if r.partial {
 		req.Header.Set(api.PartialHeader, "true")
 	}
-	if c.oversells && strings.HasPrefix(r.path, "/v1/contract") && r.method != http.MethodGet {
+	if c.oversells && (strings.HasPrefix(r.path, "/v1/contract") || strings.HasPrefix(r.path, "/v1/continuous")) && r.method != http.MethodGet {
 		req.Header.Set(api.OversellHeader, "true")
 	}
 	timer := time.AfterFunc(r.timeout, func() { cancel(fmt.Errorf("silent for %v", r.timeout)) })

@@ -84,6 +84,7 @@ func (w *world) regulate(homes []*regulator, until time.Time) {
 // sellFCRN sells 20 kW of it in the coast, and nothing else, from the second minute of the first quarter-hour.
 func (w *world) sellFCRN(length time.Duration) (quarter time.Time) {
 	quarter = time.Now().Truncate(plan.Quarter)
+	time.Sleep(10 * time.Second) // a meter may post nothing from before the world began
 	w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(plan.Envelope{LeastSustain: contract.MaxSustain, Continuous: plan.FCRN}, unit.FromTime(time.Now()))))
 	c := must(w.Contract(w.ctx)).Contract
 	c.Shares, c.Cut = map[string]unit.Watts{"north": 0, "coast": 0}, new(25.0)
@@ -185,6 +186,7 @@ func TestAFleetThatStraysRaisesAnAlarmAndItsTalliesOutlastAMoveAndARestoreUntilT
 			w.Errorf("the coast has the records %q, and the north %q", coast, north)
 		}
 
+		w.regulate(nil, time.Now().Add(20*time.Second)) // nothing is deleted by clocks that the meter has not read
 		must(w.authority.SetRetention(w.ctx, time.Minute))
 		export, receipt := w.exportNext()
 		if got := must(fs.ReadFile(export, fmt.Sprintf("shard-%d-tallies.csv", homes[1].ID.Shard()))); !bytes.Contains(got, []byte(",480,0,2000,2000,400,300,400,300,0,0\n")) {
