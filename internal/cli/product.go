@@ -100,6 +100,9 @@ Upgrade the homes' agents before you allow such a product.`,
 				if wider.Continuous != 0 && wider.Continuous != p {
 					return fmt.Errorf("a fleet sells one continuous product: name %v or %v", wider.Continuous, p)
 				}
+				if cluster, err := s.Cluster(s.ctx); err != nil || cluster.Format < 4 { // an earlier one would pass it on to homes, and not know of it
+					return cmp.Or(err, fmt.Errorf("the cluster cannot sell %v yet: widen the envelope after prearm cluster commit-upgrade", p))
+				}
 				wider.Continuous = p
 				continue
 			}

@@ -9,6 +9,8 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/iec104"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 var midnight = time.Date(2030, 1, 10, 0, 0, 0, 0, time.UTC)
@@ -87,5 +89,20 @@ func TestOnlyTheProductThatIsSoldHasFigures(t *testing.T) {
 	}
 	if unheard || !slices.Equal(points, want) {
 		t.Errorf("got %v", points)
+	}
+}
+
+func TestAContinuousProductHasPointsOfItsOwn(t *testing.T) {
+	r := reading(0, "nordic-ffr", true)
+	r.Regions[0].Continuous = &api.ContinuousTelemetry{Product: plan.FCRN, Sold: 2_000_000, Held: 1_500_000, Activated: new(unit.Watts(-500_000))}
+	own := func() []iec104.Point {
+		return slices.DeleteFunc(Points(r, []string{"SE3"}), func(p iec104.Point) bool { return p.Address < 1500 })
+	}
+	want := []iec104.Point{{Address: 1513, Value: -0.5}, {Address: 1514, Value: 1.5}, {Address: 1515, Value: 2}, {Address: 1523}, {Address: 1524}, {Address: 1525}}
+	if got := own(); !slices.Equal(got, want) {
+		t.Errorf("the points are %+v", got)
+	}
+	if r.Regions[0].Continuous.Activated = nil; !own()[0].Invalid || own()[1].Invalid {
+		t.Errorf("with no frequency the points are %+v", own())
 	}
 }

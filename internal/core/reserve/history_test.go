@@ -68,3 +68,16 @@ func TestTheMeanFrequencyIsOverTime(t *testing.T) {
 		t.Errorf("12 s of a minute were at 49.5 Hz, and the history has %+v", got)
 	}
 }
+
+func TestTheForecastOfAContinuousProductGoesByTheReachThatWasHeard(t *testing.T) {
+	var m Minutes
+	var ended *fleet.Minute
+	for i, r := range []api.ContinuousRegion{{Reach: 900, Armed: 100}, {Reach: 1, Unheard: true}, {Reach: 700}, {}} {
+		r.Name = "north"
+		at := onTheHour.Add(time.Duration(i) * 20 * time.Second)
+		ended = m.Add(&api.Capacity{Time: at.Time(), Continuous: &api.ContinuousReserve{Product: plan.FCRN, Regions: []api.ContinuousRegion{r}}})
+	}
+	if got := ended.Reserve[fleet.OffersOf("north", "nordic-fcr-n")]; got.Readings != 2 || got.Lowest != 700 {
+		t.Errorf("the minute has %+v", got)
+	}
+}

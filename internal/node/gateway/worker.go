@@ -17,7 +17,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// longestRenewal is more bytes than any sealed request has, unless it carries a report.
+// longestRenewal is more bytes than any sealed request has, unless it carries a report, tallies, or a trace that has waited.
 const longestRenewal = 240
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

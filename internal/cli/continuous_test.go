@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"prearm/internal/sys/command"
+)
+
+func TestOneFileBooksBothKindsOfProduct(t *testing.T) {
+	o := newOperator(t)
+	o.writes("rows.csv", "\ufefffrom;to;region;product;direction;mw;price;currency\r\n"+
+		"2030-01-01T08:00Z;2030-01-01T09:00Z;north;FCR-N;Symmetric;1,5;20;EUR\r\n"+
+		"2030-01-01T08:00Z;2030-01-01T09:00Z;north;static;Up;1;4;EUR\r\n"+
+		"2030-01-01T08:00Z;2030-01-01T09:00Z;north;FCR-N;;0,5;30;EUR\r\n")
+	const book = "contract book rows.csv --read-as FCR-N=nordic-fcr-n "
+	o.types(book+"--oversell", command.ExitFailed, "prearm envelope widen")
+	o.sells("")
+
+	o.types("envelope widen nordic-fcr-n continental-fcr", command.ExitFailed, "one continuous product")
+	o.types("envelope widen Nordic-FCR-N", command.ExitOK, "nordic-fcr-n")
+	o.types("envelope widen continental-fcr", command.ExitFailed, "nordic-fcr-n was allowed")
+	o.types("envelope widen static --sustain 15m", command.ExitFailed, "name those products too")
+	o.types(book+"--oversell --dry-run", command.ExitOK, "nordic-fcr-n, in both directions", "nothing was booked")
+	o.sells("")
+	o.types(book+"--oversell", command.ExitOK, "earn 4.00 EUR", "earn 45.00 EUR")
+	o.sells("- 08 09 north: 1.0 products: north: static prices: north: 4 EUR")
+	o.types("audit", command.ExitOK, "booked 2 results for nordic-fcr-n", "2.000 MW hours")
+	o.types("status", command.ExitOK, "0.000 MW armed of 0.000 MW sold (nordic-fcr-n)", "REACH")
+	o.types("telemetry show", command.ExitOK, "nordic-fcr-n")
+	o.types("forecast --product nordic-fcr-n", command.ExitOK, "nordic-fcr-n", "UNKNOWN")
+
+	o.writes("alone.csv", "from,region,mw\n2030-01-01T09:00Z,north,2")
+	o.types("contract book alone.csv --product nordic-fcr-n", command.ExitFailed, "known to reach 0.000 MW", "--oversell")
+	if shown := o.types("contract book alone.csv --product nordic-fcr-n --oversell --json", command.ExitOK); strings.Count(shown, `"share_w": 2000000`) != 2 {
+		t.Errorf("the sales are not two hours of 2 MW: %s", shown)
+	}
+}
+
+func TestARowOfAContinuousProductIsNotTakenForAnother(t *testing.T) {
+	const head = "date,from,region,product,direction,mw\n"
+	for text, want := range map[string]string{
+		"2030-01-09,13:00,SE3,nordic-fcr-n,up,1":                                         "sold in both at once",
+		"2030-01-09,13:00,SE3,nordic-fcr-n,,1\n2030-01-09,13:00,SE3,FCR-D,,2":            "09T12+1=1000000 09T12+1=2000000",
+		"2030-01-09,13:00,SE3,nordic-fcr-n,,1\n2030-01-09,13:00,SE3,nordic-fcr-n,both,2": "add up only if each has a price",
+		// The hour that occurs twice is counted for each product by itself.
+		"2030-10-27,02:00,SE3,,,0\n2030-10-27,02:00,SE3,nordic-fcr-n,,0\n2030-10-27,02:00,SE3,nordic-fcr-n,,0": "27T00+1=0 27T00+1=0 27T01+1=0",
+	} {
+		if got := periodsIn(t, "Europe/Stockholm", head+text); !strings.Contains(got, want) {
+			t.Errorf("%q gives %q, want %q", text, got, want)
+		}
+	}
+}
