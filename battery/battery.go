@@ -69,6 +69,8 @@ type Order struct {
 	Bounds Bounds
 	// Still says that the baseline is standing still, so that it cannot undo a response.
 	Still bool
+	// Readying says that the baseline goes further against a side than the owner wishes, to be ready for its sale.
+	Readying [len(sides)]bool
 	// Fading says that an event's slice is nearly spent, and unavailable.
 	Fading [len(sides)]bool
 }
@@ -129,6 +131,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	}
 	for _, side := range sides {
 		m.lags[side].follow(now, side, in, &last, &o)
+		o.Readying[side] = towards(side, m.wish) < min(towards(side, in.Wish), limits.towards(side), 0) && towards(side, m.wish) <= o.Bounds.towards(side)
 	}
 	m.order = o
 	return o

@@ -226,6 +226,10 @@ func (a *agent) sharing(now unit.Instant) *Sharing {
 		note("", errSiteUnread)
 	case s.in.Wishes && s.hindrance == nil && s.in.OffLimits:
 		note("", errors.New("the battery cannot be commanded for now: the agent's page says why"))
+	case o.Readying[plan.Low]:
+		note("", errors.New("the battery is charging beyond your wish, to have the energy that the aggregator has sold"))
+	case o.Readying[plan.High]:
+		note("", errors.New("the battery is discharging beyond your wish, to have the room that the aggregator has sold"))
 	case s.in.Wishes:
 		note("", s.hindrance)
 	}
