@@ -69,6 +69,8 @@ type Order struct {
 	Bounds Bounds
 	// Still says that the baseline is standing still, so that it cannot undo a response.
 	Still bool
+	// Following says that the battery is still on its way to the baseline, so that its speed in a response cannot be judged.
+	Following bool
 	// Readying says that the baseline goes further against a side than the owner wishes, to be ready for its sale.
 	Readying [len(sides)]bool
 	// Fading says that an event's slice is nearly spent, and unavailable.
@@ -131,6 +133,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	}
 	for _, side := range sides {
 		m.lags[side].follow(now, side, in, &last, &o)
+		o.Following = o.Following || m.lags[side].open
 		o.Readying[side] = towards(side, m.wish) < min(towards(side, in.Wish), limits.towards(side), 0) && towards(side, m.wish) <= o.Bounds.towards(side)
 	}
 	m.order = o

@@ -12,10 +12,15 @@ type lag struct {
 	// open says that there is such a step. The last was commanded at stepped.
 	open    bool
 	stepped unit.Instant
-	// baseline is the one that the battery last followed, and read is what it was then measured at.
-	baseline, read unit.Watts
+	// baseline is how far the battery would have come with no response, and before is what it was measured at before the step.
+	baseline, before unit.Watts
 	// gives is the largest response since.
 	gives unit.Watts
+	// The last reading was of read, at readAt. If one was part of the way, the battery ramps, by at least pace watts a second.
+	read   unit.Watts
+	readAt unit.Instant
+	ramps  bool
+	pace   float64
 }
 
 // follow takes each order that is commanded, and the one before it.
@@ -24,20 +29,35 @@ func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, last, o *Order
 	if !last.Commanded {
 		was = read
 	}
-	if l.open {
-		// A battery starts to follow within obeyTime. If the reading is then the same, the response is as large as the step.
-		noise, waited := min((l.baseline-was)/4, in.step()), in.Read.Sub(l.stepped)
-		moved := max(read-l.read, l.read-read) > noise || waited >= obeyTime
-		arrived := read <= was+l.gives+noise || waited >= followTime
-		l.open = !moved || !arrived
+	if l.open && in.Read > l.readAt {
+		l.takeReading(in, read, was)
 	}
 	if is < was {
 		if !l.open {
-			*l = lag{open: true, baseline: was, read: read}
+			*l = lag{open: true, baseline: was, before: read, read: read, readAt: in.Read}
 		}
 		l.stepped = now
 	}
 	l.open, l.gives = l.open && is < l.baseline, max(l.gives, last.Gives[side], o.Gives[side])
+}
+
+// takeReading moves the baseline on towards its goal.
+func (l *lag) takeReading(in *Input, read, goal unit.Watts) {
+	noise, waited, seconds := min((l.baseline-goal)/4, in.step()), in.Read.Sub(l.stepped), in.Read.Sub(l.readAt).Seconds()
+	// A battery starts to follow within obeyTime. If the reading is then the same, the response is as large as the step.
+	moved := max(read-l.before, l.before-read) > noise || waited >= obeyTime
+	switch {
+	case waited >= followTime:
+		l.open = false
+	case !moved:
+	case read > goal+l.gives+noise: // it has not reached even its command
+		l.ramps, l.pace, l.baseline = true, max(l.pace, float64(l.read-read)/seconds), min(l.baseline, read)
+	case l.ramps: // the response has ended its ramp early, which would otherwise have gone on
+		l.baseline = min(l.baseline-unit.Watts(l.pace*seconds), read)
+	default:
+		l.open = false
+	}
+	l.read, l.readAt = read, in.Read
 }
 
 // behind returns how much of a reading's distance from the baseline is the lag's, and no response.

@@ -80,6 +80,9 @@ func (a *agent) judgeRise(now unit.Instant, o observation) {
 	if a.car.paused {
 		baseline, smallest = a.car.baseline, 0
 	}
+	if a.order.Following && !a.rise.judged {
+		a.rise = riseWatch{since: o.began, target: o.sent.draw} // its time counts from when it has reached its baseline
+	}
 	if starts, full := a.deadlines(a.filterTime(now)); a.rise.judge(o, baseline, smallest, starts, full) {
 		a.car.untried = false
 		if a.rise.short != nil {

@@ -48,7 +48,7 @@ func TestASchedule(t *testing.T) {
 		h := scheduledHome(t, 80, -9000)
 		h.wantDraw(share-rating, "beside its share")
 		h.wantPage("GET", "/schedule", `"source":"schedule"`, `"wish_w":-9000`, `"baseline_w":-2000`, `"least_draw_w":-2000`, `"most_draw_w":4400`, `"may_give_wh":4`, `"steps":[`)
-		h.wantPage("GET", "/", "Your schedule would draw</dt><dd>-9.00 kW", "it may draw</dt><dd>-2.00 kW")
+		h.wantPage("GET", "/", "Your schedule would draw</dt><dd>-9.00 kW", "it is set to draw</dt><dd>-2.00 kW")
 		h.grid(dip, time.Second)
 		h.wantDraw(-rating, "in a dip")
 	})

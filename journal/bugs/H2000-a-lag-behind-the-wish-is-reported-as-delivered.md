@@ -10,13 +10,16 @@ One simulated home was settled for 3,628 J where it gave 1,592 J. Spot schedules
 **The mend** is `battery.lag`. After a step against a side, that side's device is shown the draw as against the old baseline, until the battery has followed. That is when its reading has moved, and is no further from the new baseline than the response explains.
 A battery that has not moved is waited for 1 s, and one that is still on its way for 3 s.
 
+That first mend left a battery that ramps 4.6% too high. Its ramp to the new baseline ends early, at the command, and would have gone on without the response. If a reading was part of the way, the baseline now goes on at the fastest pace that was seen.
+Against a twin that is given the wishes alone, twelve such cases are between 1.4% under and 1.5% over.
+
 | option | why it lost |
 |---|---|
 | Wait for the probe's time | That time has 0.2 s of allowance, in which a real response would go unpaid: 2% of a dip of 10 s |
 | Count no more than was asked for | The lag would still be paid at the full share, and a battery that overshoots would hide it |
 | Take the step back when the dip comes | The command is already on its way, so the battery would swing twice, and the report would have a third baseline |
 
-What stays unknown errs low. A step the other way makes the response show late. If a response is just as large as the step, the reading does not move, and up to 1 s of it is unpaid.
+Some of it stays unknown. A step the other way makes the response show late. If a response is just as large as the step, the reading does not move, and up to 1 s of it is unpaid.
 
-The tests are `TestALagBehindTheWishIsNotReportedAsDelivered`, which reported 6,000 J for 5,000 J without the mend, and the incident `step-before-a-dip` with its planted bug.
+The tests are `TestASlowBatteryWhoseWishStepsJustBeforeADip`, `TestALagBehindTheWishIsNotReportedAsDelivered`, which reported 6,000 J for 5,000 J without the mend, and the incident `step-before-a-dip` with its planted bug.
 The plant was first missed twice: the dip came 5 s after the step, and then so little was sold that no home which stepped had a share.
