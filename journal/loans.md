@@ -18,7 +18,7 @@ total that it hears. There is nothing to acknowledge or to retry. A lender hears
 late of a loan, so the budgets never add up to more than the contract.
 
 - A lender gives no more than leaves its ceiling within 105% of the rest.
-- A borrower returns watts as its ceiling shrinks, not all at the end, so the lender refills while it drains.
+- A borrower returns watts as its ceiling shrinks, not all at the end, so the lender refills while it drains. Lenders that wait together [each get the same part](new-seeds.md#repaying-evenly).
 - Two lenders can both fill one borrower's spare cover. It returns what is over its cover, a term of the contract, in the entry that tells it of the loan.
   The API publishes all that a borrower says it holds, and a lender's larger figure only up to that limit. While a contract shrinks, the limit is the old share's.
 - A gap must last 3 s, and none is lent before a new shard's first leases can end. Without that last rule the

@@ -67,7 +67,7 @@ a takeover that does not wait for calm, and a return that forgets what was taken
   The silent homes stay truly armed for most of that lease, but may not be reported. Taking over as each plan ends would need the shard to promise when they end. We did not build that.
 - **A shard that reaches under half of the nodes gives up the parts of the takers that it cannot reach,** even if they are dead and take nothing. It cannot tell that from a cut. The others [waive the lease](bugs/N425-a-large-zone-disarms-the-fleet.md).
 - If so many nodes restart within that lease that a majority no longer remembers the shard, nothing is taken over.
-- After all machines reboot, every lease has lapsed, since nothing bounds the time. Homes keep their plans, and get no new one until the takers have answered, or for 5 s at most.
+- After all machines reboot, every lease has lapsed, since nothing bounds the time. Homes keep their shares, and get no new plan for those until the takers have answered, or for 5 s at most.
 - With five or six nodes there is no lease: a majority of them holds a majority of every group.
 
 ## Attacked

@@ -8,4 +8,5 @@ Open. It is [C7](C7-loan-grew-as-a-cut-healed.md) with a takeover in place of a 
 - **Tried.** Nothing new. C7's page has the faster recalls that failed. The checker allows for borrowers' responses after a cut of homes, and not after a takeover. We left it so.
 - **Test.** `virtual.TestARegionIsWholeSoonAfterADipThatBeganAsItsTakeoverEnded` is marked, and shows it under orders 1 to 4.
 
-`TestSiteSchedules/5100020` is another case, under order 1. At c7b063a7 the east was 3,651 W short from 92.34 to 92.53 s, while takers still held over 11 kW of its share. It is not kept, since it also shows [V1672](V1672-a-shard-in-the-minority-cuts-before-it-renews.md), which this mark must not cover.
+Two more cases had a part that nothing forced: [the takers repaid one lender before the other](../new-seeds.md#repaying-evenly). That is mended, and `TestSiteSchedules/5100020` passes and is kept.
+In 6200003 the takers' responses still hold up to 3 kW too much of each share, for up to 2.5 s.

@@ -19,7 +19,7 @@ Each begins a lease and 4 s after the power fails, lacks all that the rule asks,
 
 ## What is owed while a whole region is dark
 
-This is a proposal. The checker is unchanged until someone else has ruled on it.
+This is a proposal, and it was not taken: the definition of the 97% leaves out one lease after homes lose power, and no more. The checker is unchanged.
 
 The 97% is the condition on which a run's waits count. It leaves out only one lease after homes lose power, so the waits of these runs rightly do not count, and `deliverable_min` must go on saying so.
 But no cluster can owe that power. It owes these:

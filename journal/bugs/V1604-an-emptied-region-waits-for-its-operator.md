@@ -20,4 +20,4 @@ Both fail the same demand, 61 s after the share began, at c7b063a7. They are not
 | 5300015 | 2 and 3 | 10.7, 74.3, 85.9 and 99.4 s | nothing at 98 s |
 
 The first move waits for loads that a second dip has kept off. Each of the others takes 10 to 14 s, and the simulated operator asks for one only when the last has ended. The third empties the region, and the fourth refills it.
-In 5300015 the operator had not yet asked for the fourth, so no cluster could have armed the region. Only quicker moves would pass. We have not traced where a move's 10 s go.
+In 5300015 the operator had not yet asked for the fourth, so no cluster could have armed the region. Only quicker moves would pass. They are now [a sixth quicker](../new-seeds.md#where-a-moves-time-goes), which is not enough.

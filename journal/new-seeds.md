@@ -1,0 +1,90 @@
+# What new seeds find: forced gaps, and a few unforced ones
+
+**Today** a borrower repays its lenders evenly, a shard that is back from a lapse arms at once what nobody can have taken, and a leaver checks in three times as often.
+The aim was that 100 new seeds of each family pass, with their limits unchanged. **That is not met.** The checker, the drawings and the marks are as they were.
+
+## The problem
+
+About one new schedule in fifty failed, nearly always for a shortfall. Five that had failed were never kept, since they still did. At acb28086 all five failed again under order 1.
+
+| schedule | cause | now |
+|---|---|---|
+| Site 5100007 | [V1672](bugs/V1672-a-shard-in-the-minority-cuts-before-it-renews.md): live homes were left to lapse, and counted as silent | mended, and kept |
+| Site 5100020 | that, and [uneven repayment](#repaying-evenly) | mended, and kept |
+| Product 5300008 | [V1671](bugs/V1671-a-short-response-is-offered-for-a-long-plan.md): free room was filled only after two cars had dropped out | mended, and kept |
+| Emptying 8820021 | [three moves in a row take too long](#where-a-moves-time-goes) | passes under two orders of three |
+| Emptying 5300015 | the same | fails |
+
+A schedule that still fails cannot join those that CI plays without a new mark. So it is in [`schedules/`](schedules). To play one, copy it to the same place under `internal/sim/virtual/testdata/failed`.
+
+## Repaying evenly
+
+After a dip, a borrower's ceiling shrinks only as its loads come back. It gave each freed watt to the first lender in its list.
+In Site 6200003, two shards came back together at 113 s, and each was owed 35 kW of its 50.
+
+| armed, of 50 kW | south at 120.5 s | west at 120.5 s | the worse of them, beyond what the checker allows at 124.7 s |
+|---|---|---|---|
+| in the order of the list | 18.0 | 50.5 | 11.3 kW, under order 1 |
+| **by what each is owed** | 30.9, under order 2 | 32.6 | nothing to 2.5 kW, in six runs |
+
+The fleet gains nothing, and the first lender is now whole later. But the 97% is asked of each region. What is left is [V1190](bugs/V1190-a-dip-as-a-takeover-ends.md), which the takers' responses force.
+
+A taker could also have its loads restored sooner, since the lender has none to restore. By arithmetic that would return this loan in 13 s and not 17, before load came back at over 2.5% of the contract a second. It was not built.
+
+## Where a move's time goes
+
+In Emptying 5300015, zones are 80 ms apart, and homes check in every 4 s. From the homes' histories:
+
+| step | took | now |
+|---|---|---|
+| the request, and the order to stand down | 1.5 to 2 s | the same |
+| the home's next check-in | up to 5 s | the same: nothing can call a home |
+| each further check-in, while it waits for others to take over its share | 3 to 5 s | 1 to 1.7 s |
+| release, adoption and the new route, each by an order or an entry | about 3 s | the same |
+| its first check-in at the new shard | up to 5 s | up to 2 s |
+
+| | before | **leavers check in at a third of the period** | and small ones may leave down to 98% |
+|---|---|---|---|
+| the third move of 5300015 ended, under order 1 | 98.1 s | 93.4 s | 92.3 s |
+| the same under orders 2 and 3 | | 93.3 and 94.0 s | 93.3 and 94.0 s |
+| 112 of 400 homes stood down, at the default period | 44.8 s, and 99.0% at the least | 28.6 s, and 98.7% | |
+
+The last column gained too little for a second rule. The cost of the first is up to three times the check-ins, from the leavers alone, as in a hand-over.
+
+That schedule wants the region armed at 98 s. Its first move waits for a load that is off until 69.7 s, and the operator asks for each of three more only when the last has ended.
+With no waiting for other homes at all, each takes about 9.7 s by the table, so the first homes of the fourth come at about 97.5 s. Only fewer steps between the shards could pass it.
+
+## Replacing homes while a shard relearns
+
+In GivenUp 6200002, a heater and a car withdrew 10 s after an accepted loss. No share may rise while a shard relearns, and a dip made that last for 65 s more. The region had 71% of its share, with 56 kW on offer to spare. That is K65.
+
+[Hearing the homes cannot tell a shard its budget](after-a-restore.md#why-hearing-the-homes-cannot-end-it). But the plans that its homes state were all in force together, and it may renew those for good.
+So it may as well pass their watts from one home to another: no dip gets more for that. Three rules keep it so.
+
+- A plan counts only once its home has taken the next. The request that stated it could be a replay.
+- Each home counts once, so a liar adds its rating at most.
+- Under a line, only batteries give and take. A step may be deeper than the line that would replace it.
+
+`experiments/variants/replace-relearning.patch` does that, in about 90 lines.
+
+| | without | with |
+|---|---|---|
+| GivenUp 6200002 | 71% for 64 s | passes under orders 1 to 3 |
+| K65's test, in which a fifth of the homes withdraw after a restore | 83% | passes |
+| the lost entries had halved the share, and offers keep changing for five minutes | | never over 105% of the half, under `static` and `droop` |
+
+**It is not in the product,** since the manual, the API and line 103 of [the promise check](../promises/PROMISES.md) all say that no home's share rises then. Those would have to speak of a region's sum, and that is the owner's to change.
+Of whole clusters, only that one schedule has been played with it. Our first version counted the renewed plan and not the stated one, and so replaced no home that withdrew before it was first heard.
+
+## The marked gaps
+
+We looked for a watt or a second in each that nothing forces.
+
+| | what forces it |
+|---|---|
+| [V1602](bugs/V1602-a-region-with-no-power-is-short.md) | No home in the region has power. Each gap ends within 2.5 s of the power's return |
+| [V1603](bugs/V1603-a-cut-off-borrower-near-the-trigger.md) | Promise 5: a world in which the silent borrower is responding gives the cluster the same inputs |
+| [C563](bugs/C563-a-short-region-lends-nothing.md) | Promise 5: the region's ceiling is full, so it can lend only by getting shorter |
+| [V1190](bugs/V1190-a-dip-as-a-takeover-ends.md), [V1511](bugs/V1511-a-region-is-short-after-a-block-that-ends-in-a-dip.md) | Promise 5: the takers' loads are off |
+
+So the hand-over and site families draw schedules that no cluster can pass, and their sweeps cannot be clean until `shortfalls` knows the first and the last of these causes. We did not teach it them, since the definition of the 97% leaves out neither.
