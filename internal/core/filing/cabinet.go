@@ -45,6 +45,8 @@ type Home struct {
 	ID       checkin.DeviceID
 	Position int // in the roster
 	Account  *Account
+	// Rating is the highest that it has had. The roster has that too, but reading it there costs a storm's every report a cache miss.
+	Rating unit.Watts
 	// Boot is the last that the shard has heard of.
 	Boot checkin.Nonce
 	// Moved says that it has come from another shard.
@@ -176,7 +178,7 @@ func (c *Cabinet) filePart(h *Home, part *checkin.Report) bool {
 	if checksum == h.Account.lastPart {
 		return true
 	}
-	if c.clampToSave(part, c.roster.Rating(h.Position)) {
+	if c.clampToSave(part, h.Rating) {
 		h.Breaches |= roster.OverRating
 	}
 	// A part with no points adds nothing, and would be read as a withdrawal, which only the shard may make (promise 4).

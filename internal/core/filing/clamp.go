@@ -12,7 +12,7 @@ import (
 // clampToFile is [ClampReport] for a report that has just come. A copy of a saved one takes the form in which that
 // was saved, or it would count as another (promise 10).
 func (c *Cabinet) clampToFile(r *checkin.Report, h *Home, boot checkin.Nonce) (over bool) {
-	rating := c.roster.Rating(h.Position)
+	rating := h.Rating
 	if earlier, saved := c.savedUnder(r, h, rating, boot); saved {
 		return ClampReport(r, earlier) && earlier >= rating
 	}

@@ -93,7 +93,7 @@ func (c *Cabinet) Resave(v Resaving, find Finder, done func(*Home)) {
 			continue
 		}
 		for i := range one.parts {
-			if ClampReport(&one.parts[i], c.mostToSave(&one.parts[i], c.roster.Rating(h.Position))); !IsWithdrawal(&one.parts[i]) {
+			if ClampReport(&one.parts[i], c.mostToSave(&one.parts[i], h.Rating)); !IsWithdrawal(&one.parts[i]) {
 				c.store(h, &one.parts[i])
 			}
 		}
