@@ -45,6 +45,18 @@ func TestAReportThatIsSentAgainIsNoSignOfAnotherDip(t *testing.T) {
 	}
 }
 
+// Promise 5. A request rounds what is left of a lease down, and a response can still begin in the rest.
+func TestAPlanWithUnderAMillisecondLeftKeepsItsRoom(t *testing.T) {
+	var l Ledger
+	l.Allow(contract.Terms{Lease: time.Minute, CheckIn: 10 * time.Second, Sustain: time.Minute})
+	i, granted := l.Open(checkin.Battery, 0), plan.Plan{Version: 1, Curve: plan.Curve{Watts: 570}, Lease: time.Minute}
+	l.CheckIn(i, &checkin.Request{Offer: 1000}, 1000, func(*Account, *Totals) (plan.Plan, bool) { return granted, false })
+	l.CheckIn(i, &checkin.Request{Offer: 1000, Version: 1, Curve: granted.Curve}, 1000, func(*Account, *Totals) (plan.Plan, bool) { return plan.Plan{}, false })
+	if l.Ceiling.Total != granted.Curve.Watts || l.Floor.Total != 0 {
+		t.Errorf("the ceiling counts %d W, and the floor %d W", l.Ceiling.Total, l.Floor.Total)
+	}
+}
+
 // oneBattery returns a ledger, and a function with which its one home checks in and is granted a curve.
 func oneBattery(product contract.Product) (*Ledger, func(checkin.Request, plan.Curve)) {
 	var l Ledger
