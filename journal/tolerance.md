@@ -135,8 +135,17 @@ Aiming the sum at 102% left a reserve of 98.8% in `TestRoomIsKeptForFalseRespons
 **Fallbacks of over 6%.** Let the contract be 100, and the lapsed homes' fallbacks *F*. In one world those homes are cut off, and in another they have no power. They send nothing in either, so the cluster makes the same plans *P*.
 A dip gets *P* + *F* in the first world, and *P* in the second. Full pay needs *P* + *F* ≤ 103 and *P* ≥ 97, and so *F* ≤ 6. We keep *P* ≥ 97, since that is also a promise.
 
-Plans move one home at a time, and rest anywhere in a band of 0.4, which we keep 0.1 above 97. So our limit is 5.5. A heater or a charger cannot give way in part, and a shard cuts at most half of its batteries' plans for this.
-`fallbacks_beside_plans` therefore also goes by what is truly planned. Smaller fallbacks would end the fault, but they are the operator's choice of what the grid gets when every node is lost.
+That takes *P* to be exact. But a home can stop at any moment, and its place is filled a round trip later at best. Add a third world: the lapsed homes have no power, and homes with *d* stop just before the dip.
+The 97% then needs *P* − *d* ≥ 97, so *F* ≤ 6 − *d*. And plans move one home at a time, so they rest anywhere in a band, which must fit as well. The last half point is those two: 0.1 for homes that stop, and a band of 0.4.
+They are our figures, and no theorem fixes them. But some such room is needed, and to give it up only turns lost pay into a broken promise. So our limit is 5.5.
+
+**Loads.** We first let only batteries make way, so that a region of loads lost pay from 3%. A second reader saw that nothing forced that. Loads now make way too, if the largest fits between the marks, which is 0.3% of the shard's budget:
+2.4 MW for cars of 7 kW. In `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks`, with fallbacks of 4.9% and no battery, a dip got 103.6% before, and now stays within 103%.
+
+A larger load *g* is both the least step and the least that can stop, so the third world has *d* = *g*. Whole loads may also have no sum from 97 + *g* to 103 − *F*, unless that range is *g* wide. So only *F* ≤ 6 − 2*g* can be sure for all such fleets, which is 3 for loads of 1.5%.
+We do not search for a sum that happens to fit, so a shard of a few hundred kilowatts of loads may lose pay where a lucky choice would not have.
+
+`fallbacks_beside_plans` goes by what is truly planned, and so warns of all these. Smaller fallbacks would end the fault, but they are the operator's choice of what the grid gets when every node is lost.
 
 **A second dip beside responses that have not ended.** A share *A* has fallen to *A′* in a dip, others have risen to *B′*, and the change's lease is over. The responses give *X*, which no server can end.
 From the release and the target wait, the growers owe 0.97 *B′*, less whatever *X* is over 1.05 *A′*. If *X* ≥ 1.05 *A′*, a new dip then gets at least 1.05 *A′* + 0.97 *B′*. That is over 1.03 (*A′* + *B′*) exactly if *A′* > 3 *B′*.
@@ -144,7 +153,11 @@ From the release and the target wait, the growers owe 0.97 *B′*, less whatever
 It ends once responses of 2% of *A′* have. At the promised rate of return that takes at least 0.8 s, and with `slow_restore` 1.5 s. The growers' plans go out in the replies at the release, which is sooner.
 Under a timed product it takes until the responses end. The promise comes first, and `growth_beside_responses` says so from the moment that the order is given, which is in the first dip.
 
-**A second reader's objection.** The growers owe nothing until the target wait is over, which is 2.5 s or more except on a perfect network. That is longer than 0.8 or 1.5 s, so plans that went out later might keep both the pay and the 97%. That was not tried. So this is a proof only where the responses outlast that wait, as timed ones do.
+**Could the growers' plans go out later?** A second reader saw that they owe nothing until the target wait *W* is over, which is 2.5 s, and that the 2% are back by some earlier time *T*. So holding the plans back until *T* might keep both the pay and the 97%.
+
+It cannot. A plan has no time of starting: a device acts on it as it arrives (promise 1). Take two worlds that are the same until the cluster sends those plans.
+In one they arrive at once, and a second dip comes just before *T*. In the other there is no second dip, and the network loses or delays them for over *W* − *T*, though for less than *W*. The target wait exists to allow for just that.
+Plans that go out before *T* lose pay in the first world. Plans that go out at *T* or later break the 97% in the second, where prompt ones keep it. No rule can tell the worlds apart, so none keeps both, and the promise comes first.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # B1301: a cut-off region's fallbacks, beside the cover for it, cost a sound fleet pay
 
-Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product hears of them, and aims lower. With few batteries that is 3%. Beyond that the warning `fallbacks_beside_plans` says so, and beyond 6% [no fix exists](../tolerance.md#what-no-rule-can-keep).
+Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product hears of them, and aims lower. In a small shard with few batteries that is 3%. Beyond that [no rule keeps both the pay and the 97%](../tolerance.md#what-no-rule-can-keep), and the warning `fallbacks_beside_plans` says so.
 
 - **Found by** a tester of the core, on five real nodes with 1,000 simulated batteries, in two runs of two.
 - **Symptom.** A region with a third of the contract was cut off for over a lease. The other covered it, under a `cover_percent` of 50. A dip to 49.5 Hz got 103.8% of the contract, and both regions had a pay factor of 0.81. With `fallback_percent: 0` it got 101.2%, and full pay.
@@ -10,4 +10,4 @@ Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product h
 - **No fix is whole.** A lender cannot know whether its cut-off homes give their fallbacks, or nothing. Between 97% and 103% there is room for fallbacks of 6% of the contract. A half that is cut off, with a `fallback_percent` of 20, has 10%.
 - **Tried.** `lendUnfillable` kept back its lapsed homes' fallbacks, up to 2% of the fleet's shares. That paid this case in full, but each of several lenders would keep back 2%, and take the fleet under 97%.
   Dividing the 2% among the lenders of one product paid it in full too. But `shard.TestRoomIsKeptForFalseResponsesInASilentRegion` then failed: the reserve was 99.0%, and only 1.41 MW of 1.5 MW were lent. Every long cut would leave the fleet at about its share, or under it.
-- **Tests.** `virtual.TestADipBesideACutOffRegionsFallbacksIsPaidInFull`, `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower` and `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`.
+- **Tests.** `virtual.TestADipBesideACutOffRegionsFallbacksIsPaidInFull`, `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` and `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`.

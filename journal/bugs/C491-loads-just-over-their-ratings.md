@@ -22,6 +22,15 @@ Take two worlds that are the same until a cut, in which no load has ever drawn o
 With thirteen cars of 7 kW and a share of 88.6 kW, twelve give 94.8% in the first world, and thirteen give 107.8% in the second. The same holds wherever loads' margin and plans that cannot be counted on take over eight points together, as in a hand-over.
 Refusing such sales would only move the limit: a rise of 6% beats a margin of 5%. Some figure has to be believed, and the rating is the one that the operator has vouched for. So the planner prefers the world that it has seen, and says what the other would cost.
 
+A second reader asked whether a smaller sale, or less cover, would do. The margin is spent in three cases, and we went through each.
+
+- **Coarse loads.** The 97% and the 105% are both parts of the share, so a smaller share makes each load coarser. Like loads of *g* percent fit with their margin only at shares that are near a multiple of one. Which shares those are changes whenever a car leaves, so no sale that is checked beforehand stays among them.
+- **A hand-over.** Silent homes' plans count against the 105% until their leases end, and for nothing in the 97% from then on. So their replacements must fit in the eight points between, and the speed of a hand-over is in proportion to that room.
+  Whatever part is kept back for the loads, there is a cut that the whole room would have covered, and the rest does not. That too is in parts of the share, whatever its size. With less cover the hand-over does not happen, and the reserve is short for certain.
+- **A gap.** It is the same sum: plans that may still be in force stand beside those that replace them.
+
+So in each, keeping the margin breaks the 97% in a world where every rating is true. Spending it breaks the 105% only where the operator's ratings are false. The one sale that is safe in both has no loads, and batteries alone cannot carry the 180 MW that must sell.
+
 Counting 105% of every rating was played again, and now fails 15 tests of `shard`. Small regions of loads were under the tolerance in 53% of the samples.
 
 ## The near misses

@@ -28,6 +28,9 @@ func MostSpill(budget unit.Watts) unit.Watts {
 	return budget * (10*high - restsWithin - leastAim) / 1000
 }
 
+// FinestBand returns the least distance between the low mark and the high, beside a spill. A larger load could step over both.
+func FinestBand(budget unit.Watts) unit.Watts { return budget * (restsWithin + Aim - low) / 1000 }
+
 // RoomForFallbacks returns the most of them beside which a dip is paid in full.
 func RoomForFallbacks(p contract.Product, budget unit.Watts) unit.Watts {
 	return MostSpill(budget) + Tolerated(p, budget) - budget.Percent(high)

@@ -82,7 +82,7 @@ func (s *Shard) hearSpill(neighbours []Neighbour) (sum othersSpill) {
 }
 
 // spilt returns [planner.Budget.Spill]. The buyer scores all of a product together, so each of its shards makes way for
-// the same part of the fallbacks, and none comes nearer to its 97% than it must. Only batteries can give way by so little.
+// the same part of the fallbacks, and none comes nearer to its 97% than it must. Loads give way only if each is small enough.
 // A shard that awaits its share has had the room kept from it already.
 func (s *Shard) spilt(target unit.Watts) unit.Watts {
 	l, others := &s.ledger, s.loans.spill
@@ -90,7 +90,11 @@ func (s *Shard) spilt(target unit.Watts) unit.Watts {
 		return 0
 	}
 	fallbacks := handover.Portion(s.doubled()+others.doubled, target, max(target, s.assignment.Share+others.shares))
-	return min(fallbacks+others.lenders, planner.MostSpill(target), (l.Planned.Total-l.PlannedSwitched)/2)
+	pliant := l.Planned.Total
+	if s.roster.largest > planner.FinestBand(target) {
+		pliant -= l.PlannedSwitched
+	}
+	return min(fallbacks+others.lenders, planner.MostSpill(target), pliant/2)
 }
 
 // yields reports whether others wait for responses of this shard that give more than the buyer tolerates of its share.
