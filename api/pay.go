@@ -16,6 +16,9 @@ type Month struct {
 	Events   []MonthEvent  `json:"events" doc:"Those that began in it."`
 	Earlier  []MonthEvent  `json:"earlier_events,omitempty" doc:"Those that ran into it. They bear on its pay factors, but their energy is in the month before."`
 
+	Missed        []MissedDip `json:"missed_dips,omitempty" doc:"Dips that many homes reported, and that are no event: the meter missed them, or a thief of its token hid them. No pay factor allows for them. One within 150 s of an event, or of now, is only among the strays."`
+	MissedUnknown bool        `json:"missed_dips_unknown,omitempty" doc:"There may be more, since the reports could not be read in time. The strays list them all."`
+
 	Revenue []Revenue `json:"revenue,omitempty" doc:"By region, product and currency. Left out if no sale has a price."`
 	Totals  []Revenue `json:"revenue_totals,omitempty" doc:"By currency."`
 	Days    []Revenue `json:"revenue_days,omitempty" doc:"By region, day, product and currency."`
@@ -88,6 +91,8 @@ type RegionHour struct {
 	Estimated bool      `json:"estimated,omitempty" doc:"As disowned_estimated in a half hour's availability: more may have been held."`
 
 	CoverAssumed bool `json:"cover_assumed,omitempty" doc:"payable_wh is estimated: it depends on a cover_percent that the books lack, so a later one was taken. Declare the sale with its covers."`
+
+	MissedDip bool `json:"missed_dip,omitempty" doc:"One of the month's missed_dips is in it, so the pay factor may be too high."`
 
 	RegionUnknown int64 `json:"region_unknown_mj,omitempty" doc:"The most by which delivered_mj may be out, either way: the fleet's energy in that hour's records whose region a forgotten move hides."`
 }

@@ -22,8 +22,6 @@ const (
 	// A frequency that has been more than swing above the step for firstDwell is no longer hovering there, so
 	// the load comes back whatever its dwell. However fast the recovery, loads are then no further over the line than that.
 	swing unit.Millihertz = 25
-	// Once a load has been shed maxSheds times, it stays off until the release. That spares the owner's equipment, though it can cost pay.
-	maxSheds = 3
 )
 
 // maxPauses is how often a response goes on after a sudden limit has stopped it. Each pause works a relay too.
@@ -191,7 +189,7 @@ func (r *response) cleared(now unit.Instant) bool {
 	if r.sheds > 1 {
 		dwell *= dwellGrowth
 	}
-	return r.sheds < maxSheds && (now.Sub(r.lastAtStep) >= dwell || now.Sub(r.lastNearStep) >= firstDwell)
+	return r.sheds < plan.MaxSheds && (now.Sub(r.lastAtStep) >= dwell || now.Sub(r.lastNearStep) >= firstDwell)
 }
 
 // release holds the response at its power until its restore slot.

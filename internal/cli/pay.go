@@ -169,9 +169,12 @@ func caveat(estimated bool) string {
 func caveatsOf(h api.RegionHour) string {
 	words := caveat(h.Estimated || h.CoverAssumed)
 	if h.RegionUnknown > 0 {
-		return strings.TrimSpace(words + " region_unknown")
+		words += " region_unknown"
 	}
-	return words
+	if h.MissedDip {
+		words += " missed_dip"
+	}
+	return strings.TrimSpace(words)
 }
 
 func (s session) writeMonth(m *api.Month, homes map[string]pay.Homes, month, dir string) error {

@@ -93,6 +93,9 @@ func TestPaySaysThatHomesReportedADipWhichIsNoEvent(t *testing.T) {
 		answers["/v1/strays"] = partly
 		o.types("pay 2030-01 --json", command.ExitOK, "it is not known whether homes reported a dip that is no event")
 	}
+	if words := caveatsOf(api.RegionHour{MissedDip: true}); words != "missed_dip" {
+		t.Errorf("the hours' file says %q", words)
+	}
 	if said := missedDips(api.Strays{Activations: []api.Activation{{Stray: "late"}}}, nil); said != "" {
 		t.Errorf("with no such report, it says %q", said)
 	}

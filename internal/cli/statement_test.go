@@ -26,6 +26,16 @@ func TestTheStatementOfOneHomeShowsItsEnergy(t *testing.T) {
 	}
 }
 
+// C770.
+func TestAStatementSaysThatLoadsStayedOff(t *testing.T) {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 1, ' ', 0)
+	printStatement(table{w}, api.Statement{StayedOff: 45_000})
+	if err := w.Flush(); err != nil || !strings.Contains(text.String(), "loads with 0.045 MW were shed three times") {
+		t.Errorf("it says:\n%s (%v)", &text, err)
+	}
+}
+
 // S10 and B1751.
 func TestAStatementSaysWhyItHasNoPayFactor(t *testing.T) {
 	for want, statement := range map[string]api.Statement{"THE DIP MAY BE INVENTED": {Unwitnessed: true}, "THE ROSTER IS NOT KNOWN": {RosterUnconfirmed: true}} {

@@ -6,7 +6,11 @@
 - **A hidden dip: no fix exists.** The thief posts calm first, so no sample of the dip is anywhere, and a score needs them. An honest meter beside a dip that only the homes' part of the grid had gives the same inputs.
   The reports are listed as `no_event`, they hold up any export, and a true recording is refused with the way to replace the trace (`apiserver.TestTheReportsOfADipThatAMetersTokenHidAreListed`).
   `prearm pay` at first said nothing, since the month reads no reports. The command now asks for the month's strays, and names the minute with most that fit no event (`cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent`, against a stand-in).
-  That reads every report, so it gives up after 10 s, and says that it does not know. We expect that in a large fleet's busy month, but have not timed it. Searching only where the homes' recorded calm is broken with no event would be quicker, and could go into the API's month. It was not built.
+  That reads every report, so it gives up after 10 s, and says that it does not know. We expect that in a large fleet's busy month, but have not timed it.
+  The API's month, the hours' file and the console say it too (`apiserver.TestTheMonthSaysThatHomesReportedADipWhichIsNoEvent`). The console asks every minute, so they cannot read every report.
+  They search only the times that neither an event nor the homes' recorded calm accounts for. A meter's token can forge no calm, and in an ordinary month those times are a few changes of leader and near misses.
+  The search gives up after 2 s, and the month then says `missed_dips_unknown`. It was not timed in a large fleet. A dip within 150 s of an event is left to the command, which still reads everything.
+  The pay factor stays a figure, with a caveat: three homes can make such a finding, and must not be able to hold up everyone's pay (promise 8).
 - **Found by** the review of 4872d94.
 - **Symptom.** Forged readings turned a past event's records to `missing`, and the guide's steps left them so.
 - **Cause.** A reading names the time that it is of, and stays when samples are replaced. That is right for a meter whose wall clock was wrong, so a plain replacement cannot drop it.

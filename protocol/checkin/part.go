@@ -3,6 +3,7 @@ package checkin
 import (
 	"time"
 
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -40,4 +41,19 @@ func (p *Report) Peak() (peak unit.Watts) {
 		peak = max(peak, point.Watts)
 	}
 	return peak
+}
+
+// StayedOff reports whether it is of a load on a staircase whose power shows [plan.MaxSheds] sheddings.
+func (p *Report) StayedOff() bool {
+	if p.Curve.Level == 0 {
+		return false
+	}
+	sheds, off := 0, false
+	for _, point := range p.Power {
+		was := off
+		if off = 2*point.Watts > p.Curve.Watts; off && !was {
+			sheds++
+		}
+	}
+	return sheds >= plan.MaxSheds
 }

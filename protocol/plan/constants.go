@@ -29,6 +29,10 @@ const (
 	RestDwell  = 5 * time.Second
 	RestSpread = 10 * time.Second
 
+	// MaxSheds is how often a load on a line's staircase is shed in one dip. It then stays off until the release.
+	// That spares the owner's equipment, though it can cost pay: see journal/droop.md.
+	MaxSheds = 3
+
 	// BlindTimeout is how long an activation goes on after the last reading. A brief sensor fault
 	// should not end a response, and a dead sensor must not keep one going.
 	BlindTimeout = 10 * time.Second

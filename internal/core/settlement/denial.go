@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"prearm/internal/core/shard"
 	"prearm/protocol/plan"
@@ -16,6 +17,9 @@ import (
 
 // Bounds on Meter.Denied and on [PastCalms]. The oldest go first.
 const maxDenied, maxCalms = 1024, 4096
+
+// CalmLag is the longest that sound homes' calm takes to be among the [PastCalms], and calmError how far out its ends may be.
+const CalmLag, calmError = 150 * time.Second, 30 * time.Second
 
 // A Calm is a time in which frequency stayed above a band's release.
 type Calm struct {
@@ -97,6 +101,21 @@ func (past PastCalms) With(c Calm) PastCalms {
 func (past PastCalms) Deny(e Event) bool {
 	next := sort.Search(len(past), func(i int) bool { return past[i].From > e.Start })
 	return next > 0 && past[next-1].denies(e)
+}
+
+// Unexplained returns the parts of a span in which neither the homes' calm nor an event says what frequency did. Only those can hide a dip.
+// A calm's ends are out by up to a check-in, and its last [CalmLag] is not recorded, so so much beside an event is taken to be that event's.
+func (m *Meter) Unexplained(span Span, calms PastCalms) []Span {
+	var known []Span
+	for _, c := range calms {
+		if sure := c.widened(-calmError); sure.meets(span) && sure.From < sure.To && c.Band >= m.Watches.at(c.To).Band {
+			known = append(known, sure)
+		}
+	}
+	for _, e := range m.EventsMeeting(span) {
+		known = append(known, e.stay().widened(CalmLag))
+	}
+	return outside([]Span{span}, union(known, 0))
 }
 
 // Unwitnessed reports whether the event rests on a meter's token alone. A true dip in which the homes were dark looks just like an invented one.

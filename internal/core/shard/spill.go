@@ -91,7 +91,7 @@ func (s *Shard) spilt(target unit.Watts) unit.Watts {
 	}
 	fallbacks := handover.Portion(s.doubled()+others.doubled, target, max(target, s.assignment.Share+others.shares))
 	pliant := l.Planned.Total
-	if s.roster.largest > planner.FinestBand(target) {
+	if s.roster.Largest() > planner.FinestBand(target) {
 		pliant -= l.PlannedSwitched
 	}
 	return min(fallbacks+others.lenders, planner.MostSpill(target), pliant/2)

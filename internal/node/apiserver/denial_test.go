@@ -118,3 +118,35 @@ func TestTheReportsOfADipThatAMetersTokenHidAreListed(t *testing.T) {
 		w.refused(w.ImportMeter(w.ctx, aDipAfter(from)), 409, "prearm meter import --replace")
 	})
 }
+
+// S10. The homes' calm is recorded on both sides of the dip that the thief hides.
+func TestTheMonthSaysThatHomesReportedADipWhichIsNoEvent(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes, thief := w.armedFleet(), w.token("stolen", "meter")
+		w.live(homes, 200*time.Second)
+		if m := must(w.Month(w.ctx, thisMonth())); m.Missed != nil || m.MissedUnknown {
+			w.Errorf("in calm the month has the dips %+v, and may have more: %v", m.Missed, m.MissedUnknown)
+		}
+		from := time.Now()
+		for _, h := range homes {
+			h.inDip = true
+		}
+		w.live(homes, 70*time.Second)
+		w.ok(thief.PostMeter(w.ctx, recording(from, steady(50, 70)...)))
+		for _, h := range homes {
+			h.inDip = false
+			w.checkIn(h, h.report(1, from.Add(5*time.Second)))
+		}
+		w.live(homes, 200*time.Second)
+		m := must(w.Month(w.ctx, thisMonth()))
+		if len(m.Missed) != 1 || m.Missed[0].Homes != len(homes) || m.Missed[0].First.Sub(from).Round(time.Second) != 5*time.Second || m.MissedUnknown {
+			w.Fatalf("the month has the dips %+v, and may have more: %v", m.Missed, m.MissedUnknown)
+		}
+		for _, h := range m.Hours {
+			if h.MissedDip != h.From.Equal(m.Missed[0].First.Truncate(time.Hour)) {
+				w.Errorf("the hour from %v is marked: %v", h.From, h.MissedDip)
+			}
+		}
+	})
+}

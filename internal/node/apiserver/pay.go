@@ -17,7 +17,6 @@ import (
 	"prearm/internal/core/pay"
 	"prearm/internal/core/settlement"
 	"prearm/internal/core/shard"
-	"prearm/internal/core/timeline"
 	"prearm/internal/sys/timetext"
 	"prearm/protocol/unit"
 )
@@ -75,27 +74,28 @@ type monthQuery struct {
 	Bare bool `query:"bare" doc:"Leave out the hours and the days."`
 }
 
-// reckon works out a month. It also returns what dates the shards' times in it.
-func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, clocks timeline.Evidence, _ error) {
+// reckon works out a month. It also returns what the books hold of it.
+func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, _ fleet.Month, _ error) {
 	span, books, err := s.booksOf(ctx, in)
 	if err != nil {
-		return none, clocks, err
+		return none, books, err
 	}
 	t := s.cfg.FleetConfig().Topology
 	floors, err := s.floors(ctx, &t, books.Floors)
 	if err != nil {
-		return none, clocks, err // a sum without that shard would look like a shortfall
+		return none, books, err // a sum without that shard would look like a shortfall
 	}
-	return pay.Month(span, t.Regions, &books, floors), books.Floors.Clocks, nil
+	return pay.Month(span, t.Regions, &books, floors), books, nil
 }
 
 func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], error) {
-	reckoning, _, err := s.reckon(ctx, in.MonthPath)
+	reckoning, books, err := s.reckon(ctx, in.MonthPath)
 	if err != nil {
 		return nil, err
 	}
 	m := reckoning.Month
 	m.TimeZone = cmp.Or(s.cfg.FleetConfig().TimeZone, "UTC")
+	s.addMissedDips(ctx, &m, books.Unexplained)
 	if s.addRevenue(&m, &reckoning, in.Bare); in.Bare {
 		m.Hours = m.Hours[:0]
 	}
@@ -136,11 +136,11 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	if _, err := fmt.Sscanf(cmp.Or(in.After, "0-0"), "%d-%d", &place, &q.From); err != nil || place >= uint(len(region.Shards)) {
 		return nil, invalid("give one of the regions %q, and as after only what an answer gave as next", s.cfg.FleetConfig().Regions())
 	}
-	reckoning, clocks, err := s.reckon(ctx, in.MonthPath)
+	reckoning, books, err := s.reckon(ctx, in.MonthPath)
 	if err != nil {
 		return nil, err
 	}
-	q.Rates, q.Clocks = reckoning.Rates[region.Name], clocks
+	q.Rates, q.Clocks = reckoning.Rates[region.Name], books.Floors.Clocks
 	found, err := s.cfg.Shards.Holders(ctx, region.Shards[place], q)
 	page := api.HoldersPage{Homes: each(found.Homes, func(h earnings.Holder) api.Holder {
 		return api.Holder{ID: h.ID, Name: h.Name, Held: h.Joules, Payable: &h.Payable, Undecided: h.Undecided, Estimated: h.Estimated}

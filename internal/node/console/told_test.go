@@ -30,6 +30,7 @@ func TestTheConsoleTellsItsOperatorWhatIsSo(t *testing.T) {
 	s.tagAsPeopleType()
 	s.mistypeAddresses()
 	s.closeDespiteAGap()
+	s.readCaveats()
 	s.useALaptop()
 	s.findAnOutageInTheHistory()
 }
@@ -174,6 +175,27 @@ func (s shift) closeDespiteAGap() {
 		s.wantOwnWords(shown)
 	}
 	s.want("the reason is in the audit log", fmt.Sprint(strings.Contains(s.run("audit"), "the meter was serviced")), "true")
+}
+
+// S10 and C770. The node's own answers are given those caveats on their way.
+func (s shift) readCaveats() {
+	s.Eval(`(() => {
+		const plain = fetch;
+		window.addNoMore = () => (window.fetch = plain);
+		window.fetch = async (url, options) => {
+			const answer = await plain(url, options);
+			if (!answer.ok || !/months\/|events\/1$/.test(url)) return answer;
+			const body = await answer.json();
+			if (body.statement) body.statement.stayed_off_w = 45000;
+			else body.missed_dips = [{ first_crossing: "2030-01-09T08:00:00Z", homes: 3 }];
+			return Response.json(body);
+		};
+	})()`)
+	s.open("books")
+	s.Await("#month .stale", "Homes reported 1 dip that the meter missed or hid, first at 2030-01-09 13:30")
+	s.open("events/1")
+	s.Await(".statement", "Loads with 45 kW were shed three times")
+	s.Eval("addNoMore()")
 }
 
 func (s shift) useALaptop() {

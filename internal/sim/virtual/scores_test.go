@@ -3,6 +3,7 @@ package virtual
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +11,9 @@ import (
 
 	"prearm/api"
 	"prearm/internal/sys/depth"
-	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // A scoredDip has its corners in seconds, and in millihertz from nominal.
@@ -98,14 +99,13 @@ func TestADroopShareThatNeedsHeatersIsPaidInFull(t *testing.T) {
 	}
 }
 
-// Half of the homes are cars. The batteries offer 348 kW, so this is the most that may be sold. The dips come in the fleet's first seconds.
+// The dips come in the fleet's first seconds.
 func TestDroopIsPaidInFullWithCars(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for _, dip := range scoredDips[:4] {
 		t.Run(dip.name, func(t *testing.T) {
 			t.Parallel()
-			text := strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.409", 1)
-			demandFullPay(t, text+"fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}}")
+			demandFullPay(t, dip.mostDroop())
 		})
 	}
 }
@@ -116,19 +116,50 @@ func TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls(t *testing.T) {
 	for _, dip := range []scoredDip{
 		{name: "two", corners: [][2]int{{5, 0}, {8, 450}, {11, 450}, {19, 210}, {21, 210}, {24, 450}, {27, 450}, {49, 0}}},
 		{name: "two-faster", corners: [][2]int{{5, 0}, {8, 500}, {11, 500}, {16, 210}, {18, 210}, {21, 500}, {24, 500}, {32, 0}}},
-		{name: "four", corners: [][2]int{
-			{5, 0}, {8, 400}, {14, 210}, {15, 210}, {18, 400}, {24, 210}, {25, 210}, {28, 400}, {34, 210}, {35, 210}, {38, 400}, {52, 0},
-		}},
 	} {
 		t.Run(dip.name, func(t *testing.T) {
 			t.Parallel()
-			if dip.name == "four" && known.Bug(t, "C770", "droop is not paid in full") { // heaters stay off after their third shedding
-				return
-			}
-			text := strings.Replace(dip.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.409", 1)
-			demandFullPay(t, text+"fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}}")
+			demandFullPay(t, dip.mostDroop())
 		})
 	}
+}
+
+// mostDroop has a region in which half of the homes are cars. Its batteries offer 348 kW, so it sells the most that it may.
+func (d scoredDip) mostDroop() string {
+	return strings.Replace(d.scenario([]contract.Product{contract.Droop}), "mw: 0.2", "mw: 0.409", 1) + manyCars
+}
+
+const manyCars = "fleet: {mix: {battery: 0.3, water_heater: 0.2, ev_charger: 0.5}}"
+
+var fourFalls = scoredDip{name: "four", corners: [][2]int{
+	{5, 0}, {8, 400}, {14, 210}, {15, 210}, {18, 400}, {24, 210}, {25, 210}, {28, 400}, {34, 210}, {35, 210}, {38, 400}, {52, 0},
+}}
+
+// C770. A share that needs its heaters cannot follow every trace with three sheddings of each: see journal/droop.md.
+// The statement gives their power. Without that, the fleet is within the tolerance throughout.
+func TestAStatementAccountsForThePayThatHeatersLoseByStayingOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	s := parsed(t, fourFalls.mostDroop())
+	play(t, s, crash, at(s.Duration-10*time.Second), func(o *operator) error {
+		st, err := o.client.Settle(o.ctx, 1)
+		if err != nil {
+			return err
+		}
+		var series api.Series
+		err = o.client.Call(o.ctx, http.MethodGet, "/v1/events/1/statements/latest/series", nil, &series)
+		var over unit.Watts
+		for i, response := range series.Response {
+			if over = max(over, response-series.Upper[i]); response < series.Lower[i]-st.Share.Percent(contract.TolerancePercent) {
+				t.Errorf("at tick %d it gives only %d W of %d", i, response, series.Lower[i])
+			}
+		}
+		t.Logf("it gave up to %d W too much, and %d W stayed off", over, st.StayedOff)
+		if tolerance := st.Share.Percent(contract.TolerancePercent); st.StayedOff < over-tolerance || st.StayedOff > over+tolerance || st.StayedOff == 0 {
+			t.Error("the statement does not account for the excess")
+		}
+		return err
+	})
 }
 
 // The north's homes are overdue when the dip comes, and still hold their plans.

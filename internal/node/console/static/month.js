@@ -4,7 +4,7 @@ import { el, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { fixed, plural, powerScale, UNKNOWN } from "./format.js";
 import { revenueTable } from "./money.js";
-import { toInput } from "./time.js";
+import { dateTime, toInput } from "./time.js";
 
 /** @param {string} month such as 2027-01 @param {number} months */
 function shifted(month, months) {
@@ -31,7 +31,7 @@ export function monthPanel({ watch, follow, argument }) {
   return { node, update };
 }
 
-function monthTable({ regions, events, revenue, revenue_totals }) {
+function monthTable({ regions, events, revenue, revenue_totals, missed_dips, missed_dips_unknown }) {
   const scale = powerScale(sum(regions, "held_wh"));
   function cell(own, figure, write) {
     const [text, known] = [write(sum(own, figure)), sum(own.map((region) => region.known ?? {}), figure)];
@@ -43,6 +43,8 @@ function monthTable({ regions, events, revenue, revenue_totals }) {
   ];
   const open = events?.filter((event) => !event.closed) ?? [];
   return [
+    missed_dips && el("p.stale", `Homes reported ${plural(missed_dips.length, "dip")} that the meter missed or hid, first at ${dateTime(missed_dips[0].first_crossing)}. No pay factor allows for that, so too much may be payable. See prearm strays.`),
+    missed_dips_unknown && el("p.note", "Not all reports could be read in time, so homes may have reported a dip that is no event. See prearm strays."),
     open.length > 0 && el("p.note", "These figures may change, with ", el("a", { href: "#/events" }, plural(open.length, "statement")), " not yet closed."),
     table(["Region", "<Products", `Sold, ${scale.unit}h`, "Held", "Payable", "Delivered, kWh"],
       [row("all", regions), ...regions.map((own) => row(el("span.quiet", own.region), [own]))]),
