@@ -72,9 +72,31 @@ A second reader saw that ten broke the released manual's limit of three, and tha
 | **three** | errors of 1.4 and 1.7%: paid in full | an error of 10.5%: pay is lost | the same, since none reaches the limit | three |
 
 So the swing alone mends the reported case, and sheddings beyond the third gain pay only on a trace that we made up. We have no measurement of wear. Seven more operations are little to a relay, but a heater may be a heat pump, whose compressor should not be restarted within seconds, and an agent cannot tell which it has.
-Owners were told three, and the aggregator's pay is no reason to take that back. Any limit loses pay on some trace, so no number ends the fault. Only a line without loads would, and that sells up to 15% less. The case of four falls is kept, and marked as C770.
+Owners were told three, and the aggregator's pay is no reason to take that back.
 
 A response may also pause twice. Those are counted apart, since they come from the equipment's readings, so a load can be switched off five times at worst.
+
+## More falls than sheddings
+
+So after three falls heaters stay off, and the fleet gives too much as frequency recovers ([C770](bugs/C770-switched-loads-lose-pay-under-droop.md)). We looked for a rule that keeps both the owners' limit and the pay.
+
+**None exists for a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
+Full pay needs at least 0.97 *S* at the deep end, and at most 0.03 *S* at the shallow one. Batteries can swing by only *B*, since no plan may ask one to charge. So on every fall, loads of 0.94 *S* − *B* must be shed that were on.
+They have 3 *H* of sheddings between them. So if *S* > *B* / 0.94, pay is lost once *n* > 3 *H* / (0.94 *S* − *B*). That holds whoever chooses the loads, and whatever they know.
+The 180 MW that must sell are such a share, since those homes' batteries offer 168 MW. A rule can only raise the number of falls that it takes, and these would do so:
+
+| option | why not |
+|---|---|
+| Loads in turn: one that is spent comes back, and another takes its step | The next fall can come within a second, and no server can call a home. A cut-off region would then give too little in a deep dip, which is worse for the grid than too much. A step that is handed out twice beforehand counts twice against the 105% |
+| Batteries count the falls, and give less by the heaters' part | At the shallow end they give nothing already, and the error is greatest there. It also needs a new curve in every device |
+| Heaters only at the deep end, beside a steeper line of batteries | It would take three falls to 49.55 Hz, in place of 49.7. But it needs a new curve too, and a wrong guess of the batteries' part leaves a dent in every ordinary dip |
+| A wider hysteresis after each shedding | A load that waits out a swing is over the line for all of it, which is the same error |
+| Sell only what batteries can follow | It ends the fault, and 180 MW would no longer sell |
+
+None of those was built. On the three measured traces, no load is shed over twice.
+
+**The statement says so.** It counts the sheddings in each load's report, and gives the shares of those with three as `stayed_off_w`. In five plays of four falls, at the most that may be sold, that was 38 to 42 kW, beside an excess of 44 to 46 kW
+(`virtual.TestAStatementAccountsForThePayThatHeatersLoseByStayingOff`). A report that has kept only its mean shows no sheddings, and the statement then says that its power is estimated.
 
 ## The two limits cannot both hold for the whole fleet
 
