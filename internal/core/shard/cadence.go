@@ -66,11 +66,11 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 		period = min(period, max(recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 	}
 	if s.keepsEarlier(a.Sent.Curve) {
-		period = min(period, max(recallDelay, min(handover.SpareCheckIn(s.assignment.Terms.CheckIn), s.swapLeft()/6)))
+		period = min(period, s.earlierPeriod(a))
 	}
 	switch {
 	case a.Recalled && s.keepsEarlier(a.Sent.Curve): // those that wait to leave must not come back together
-		c.next = between(recallDelay/4, recallDelay, d.interval)
+		c.next = between(leastPeriod, min(recallDelay, period*5/4), d.interval)
 	case a.Recalled:
 		soon := min(recallDelay, period*3/4)
 		c.next = between(soon, soon*5/4, d.interval)
@@ -82,4 +82,15 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 	if a.Holding.Watts > 0 && !a.Frozen && s.loans.borrowed().outstanding > 0 {
 		c.next = min(c.next, s.untilRestored(a)) // a lender may want its share then
 	}
+}
+
+// leastPeriod leaves a home's acknowledgement time to arrive before its next request.
+const leastPeriod = recallDelay / 4
+
+// earlierPeriod returns the period of a home that keeps an earlier product's plan. Another region waits for that room, and
+// only such a home's check-in frees any. So the fewer are left, the more often they come.
+func (s *Shard) earlierPeriod(a *ledger.Account) time.Duration {
+	alike := time.Duration(s.ledger.PlannedEarlier(s.assignment.Terms.Product) / a.Sent.Curve.Watts)
+	usual := max(recallDelay, min(handover.SpareCheckIn(s.assignment.Terms.CheckIn), s.swapLeft()/6))
+	return min(usual, max(leastPeriod, alike*maxCheckInGap))
 }
