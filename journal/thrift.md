@@ -56,3 +56,34 @@ Part of the way through them, 5 of 171 others did, in six families. The samples 
 | Emptying 5300015 | The added region had nothing at 98 s: see [V1604](bugs/V1604-an-emptied-region-waits-for-its-operator.md#two-like-cases-that-are-left) |
 
 Site 5100007 and 5100020 are [V1672](bugs/V1672-a-shard-in-the-minority-cuts-before-it-renews.md).
+
+## Three more causes
+
+A trace of every grant in V1192's fleets showed three things that the choice of homes had hidden.
+
+1. **The shard knew what to do, and waited 15 s to do it.** A load can give way, or move its step, only at its own check-in. Those that were armed first looked thrifty then, and got the usual period.
+   While headroom keeps the plans under the share, every home with an offer now checks in more often: at 100 requests a second for the shard, and at most once a second each. That changes nothing in a shard of over about 2,000 homes.
+2. **A dent took the batteries' room.** When a deep step left, the rest were allowed to stay 3% too steep. One region stood for 3 s at 91.5%, with 6% of its ceiling free and every recalled battery refused. While headroom keeps it short, steps now move down to within 0.5%.
+3. **Batteries made room for each other.** One that gave way for a car was recalled, and the next gave way for both. Six did so within a second, and took a region from 96.7 to 90.3%. They now make room for one load, and for no battery.
+
+These are whole clusters in virtual time, under order 1. *Lacked* is the energy beyond the promise, counting each stretch at its worst.
+
+| V1192's fleet | seeds | fail | lacked | mean of each run's least |
+|---|---|---|---|---|
+| before | 1 to 24 | 9 | 244 kJ | 93.8% |
+| 1 | 1 to 24 | 6 | 12 kJ | 95.3% |
+| 1 and 2 | 1 to 24 | 4 | 17 kJ | 95.5% |
+| **all three** | 1 to 24 | 1 | 2 kJ | 95.9% |
+| before | 1 to 72 | 29 | 775 kJ | 94.0% |
+| 1 and 3 | 1 to 72 | 14 | 213 kJ | 95.6% |
+| **all three** | 1 to 72 | 5 | 238 kJ | 96.1% |
+
+Nearly all of the last figure is from seeds 41 and 62. In the seconds that we read, their batteries were full and no spare car was thriftier than an armed one. Seed 62 did better before, with a least of 91.1% against 89.2%.
+The other three failed for under 2 s each, as a car slowed or made way.
+
+V805's fleet, over 16 seeds, lacked 517 kJ in 134 s before, and now 137 kJ in 49 s. As many fail as before, 15 against 14, since its best choice is itself short.
+
+**What failed.**
+
+- *Batteries give way only as far as the promise allows.* V1192's fleet gained nothing, and one of V805's then stayed short for 36 s.
+- *A wasteful load waits while recalled batteries could fill half of the gap.* Of V1192's 72 seeds, 8 failed in place of 5. V805's 16 lacked 71 kJ in place of 137. We could not tell that from chance.

@@ -1,6 +1,7 @@
 # V1192: under droop, a new region of unsteady loads stays short for some seconds
 
-Open in part on a line that takes cars, where `virtual.TestUnsteadyCarsFillALineThatEases` is marked. [Closer thrift](../thrift.md) took away about four fifths of the missing energy, and that page says what forces some of the rest.
+Mended but for moments. On a line that takes cars, 29 of 72 fleets fell short, and now 5 do: [three causes](../thrift.md#three-more-causes) are gone. That page says what forces the rest.
+`virtual.TestUnsteadyCarsFillALineThatEases` passes under four of orders 1 to 6. Under the other two, one fleet is 866 W too short for 0.2 s. So it keeps a mark, for one car at most.
 [Droop takes no cars](../admission.md), and its test below now has heaters in their place, and passes.
 
 - **Found by** `TestFaultSchedules/28`, at 837baba6.

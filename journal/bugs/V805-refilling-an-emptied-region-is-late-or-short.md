@@ -3,6 +3,7 @@
 Open in part, after an attempt. `TestEmptyingSchedules/11` and `9` and `TestGrowthSchedules/9` found it. They are kept. Under order 2, seed 9 of both families once left the north 593 W short for 0.2 s. It has passed since other changes moved its timing, which mends nothing.
 
 [Closer thrift](../thrift.md) has the latest attempt, and what forces a gap where the best choice of homes is itself short.
+[Three more causes](../thrift.md#three-more-causes) have gone since, and with them about three quarters of the missing energy.
 
 ## The late refill: fixed
 

@@ -38,3 +38,14 @@ func TestAStepLeavesRoomOnTheLineForBatteriesThatHaveYetToTurn(t *testing.T) {
 		t.Errorf("the car's step and the batteries need a line of %d W, and the ceiling is %d W", needs, d.ceiling())
 	}
 }
+
+// V1192. A deep step has left, so the plans need 104 kW of line. Headroom keeps the plans at 95%, and batteries have power to spare.
+func TestAStepMovesDownWhereItsDentKeepsARegionShort(t *testing.T) {
+	a := ledger.Account{Switched: true, Offer: 6000}
+	a.Held.Curve = plan.Curve{Watts: 6000, Level: 12}
+	others := ledger.Totals{Planned: ledger.Sum{Total: 89_000, Line: 89_000}, PlannedHeadroom: 8000}
+	d := newDecision(&a, &others, Budget{Product: contract.Droop, Target: 100_000, Limit: 100_000}, 0, 0)
+	if level := d.flatten(6000); level <= 12 {
+		t.Errorf("it stays at level %d", level)
+	}
+}

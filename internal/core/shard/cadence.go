@@ -7,6 +7,7 @@ import (
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/moves"
+	"prearm/internal/core/planner"
 	"prearm/protocol/checkin"
 )
 
@@ -60,6 +61,9 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 			period = min(period, max(2*recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 		}
 	}
+	if a.Offer > 0 && s.choosesHomes() {
+		period = min(period, max(recallDelay, time.Duration(s.roster.Served())*scarceCheckInGap))
+	}
 	// The wait may last until the silent homes' leases end, and then there is little time left to replan.
 	// A leaver takes each step of its move at a check-in, and its new region has nothing of it until the one after those.
 	if s.assignment.Awaiting && s.loans.fleetHandingOver || c.travel.Presence() == moves.Leaving {
@@ -93,4 +97,14 @@ func (s *Shard) earlierPeriod(a *ledger.Account) time.Duration {
 	alike := time.Duration(s.ledger.PlannedEarlier(s.assignment.Terms.Product) / a.Sent.Curve.Watts)
 	usual := max(recallDelay, min(handover.SpareCheckIn(s.assignment.Terms.CheckIn), s.swapLeft()/6))
 	return min(usual, max(leastPeriod, alike*maxCheckInGap))
+}
+
+// scarceCheckInGap is the mean time between check-ins in a shard that must choose its homes.
+const scarceCheckInGap = 10 * time.Millisecond
+
+// choosesHomes reports whether the loads' headroom leaves the shard no surplus. It then gains only by an exchange of homes, or
+// by moving a step, and each of those waits for a certain home's check-in.
+func (s *Shard) choosesHomes() bool {
+	l, target := &s.ledger, s.ownBudget()+s.borrowing()
+	return l.Frozen == 0 && planner.Displaced(l.PlannedHeadroom, target) > 0 && l.Planned.Total < target
 }

@@ -27,6 +27,19 @@ func TestAShardThatMissedATurnRenewsNoEarlierPlan(t *testing.T) {
 	}
 }
 
+// V1070. Another region waits for the room of that plan.
+func TestTheLastHomeOfAnEarlierProductIsHeardSeveralTimesASecond(t *testing.T) {
+	w := newWorld(t, 1, static, 10)
+	_, a, _ := w.ask(checkin.Request{Number: 1, Offer: 2000})
+	w.reorder(w.regions[0], func(o *directive.Assignment) {
+		o.Terms.Product, o.Share, o.Kept, o.TurnedAt = contract.Droop, 0, o.Share, a.Time
+	})
+	_, b, _ := w.ask(checkin.Request{Number: 2, Offer: 2000, Version: a.Plan.Version, Curve: a.Plan.Curve, Left: time.Minute})
+	if b.Plan.Curve != a.Plan.Curve || b.Plan.Curve.Watts == 0 || b.Next > time.Second/3 {
+		t.Errorf("it held %+v, got %+v, and is to ask again in %v", a.Plan, b.Plan, b.Next)
+	}
+}
+
 func TestASwapRenewsNoResponseThatALoadHasOutgrown(t *testing.T) {
 	for draw, want := range map[unit.Watts]unit.Watts{2100: 2000, 2200: 0} {
 		w := newWorld(t, 1, static, 10)

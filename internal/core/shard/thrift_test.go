@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,6 +137,18 @@ func TestTheFirstHeatersLeaveALineToTheBatteriesThatComeLater(t *testing.T) {
 		}
 		if w.run(8 * time.Second); w.deliverable(r) < 98 {
 			t.Errorf("seed %d: %.1f%% is deliverable", seed, w.deliverable(r))
+		}
+	}
+}
+
+// V1192. The first loads to be heard take shares and steps, and can give way only at their own check-ins.
+func TestARegionThatHeadroomLeavesShortHearsItsHomesOften(t *testing.T) {
+	for share, want := range map[unit.Watts]bool{300_000: true, 50_000: false} {
+		w, _ := unsteadyRegion(t, 1, share)
+		w.run(time.Minute)
+		waits := func(h *home) bool { return h.plan.Curve.Watts > 0 && h.next-w.now > 4*time.Second }
+		if often := !slices.ContainsFunc(w.regions[0].homes, waits); often != want {
+			t.Errorf("with a share of %d W, every armed home is due within 4 s: %v", share, often)
 		}
 	}
 }
