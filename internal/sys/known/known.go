@@ -23,7 +23,7 @@ func ExpectFailure(cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), expecting+"=
 // FailureExpected reports whether this process's tests are meant to fail, and so need leave no evidence.
 func FailureExpected() bool { return os.Getenv(expecting) != "" }
 
-// Bug marks t as showing the bug with that name in docs/known-issues.md. It comes first in the test:
+// Bug marks t as showing the bug with that name in journal/bugs. It comes first in the test:
 //
 //	if known.Bug(t, "N7", "still counts as a copy") {
 //		return
