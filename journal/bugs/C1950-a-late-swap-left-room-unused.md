@@ -22,6 +22,8 @@ The trial's scenario in virtual time, under order 1, without its operators and i
 
 Four more seeds then had 98.0% or more in both. The two changes of the second row were measured only together. In its worst seed, 13 kW of the north's own responses had no plan, and took room that the south needed.
 
+We then drew twelve new scenarios of that kind, with other dips, blocks and faults of leaders. No region had under 97.2%, and the south none under 97.8%. We did not play those without the fix.
+
 - **What is forced.** With no other region of that product, or with responses of over about 7% of its total, there is no more room to share. The warning then stands.
 - **Cost.** A region that takes no part comes nearer to 97% while a swap is late.
 - **A replay that showed nothing.** On real processes the trial's seed held, with no fix. The seed fixes only the faults.

@@ -26,3 +26,16 @@ Of 36 more drawn changes to droop, one was short. Both shares were to grow, in a
 **Another attempt.** [A message that ends a response](../ending-responses.md) makes the region whole, but weakens promise 9. It is kept as the variant `yield`.
 
 **In a swap of products,** most of what we had put down to this bug [could be mended](../late-swaps.md).
+
+## Filling the ceiling meanwhile
+
+The south plans for 102% of what it is ordered, under a ceiling of 105%. No response forces those three points. We let it fill them outside dips, as a region does [in a late swap](C1950-a-late-swap-left-room-unused.md). That is the variant `owed`.
+
+| in virtual time, under order 1 | as it is | `owed` |
+|---|---|---|
+| the south's least, in the marked test | 82.2% | 85.4% |
+| it has 97%, less one car, about so long after the release | 4 s | 3 s |
+| its reserve for the next 5 s | 92 to 93% | 96% |
+| of six second dips, 2.5 to 13.5 s after the release, those that lost pay | 1, at an error of 3.9% | 3, at 3.3 to 6.0% |
+
+The test fails either way, and promise 5 allows the shortfall. Pay that is lost is lost for the whole fleet, so we kept the room free. The warning `region_waiting` now names the region.
