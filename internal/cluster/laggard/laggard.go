@@ -32,8 +32,8 @@ const (
 
 func (c Cause) String() string { return [causes]string{"", "processor", "network", "late", "disk"}[c] }
 
-// A peer is doubted once so many readings in a row have had it wait farRatio times as long as is usual, and the margin
-// more. The doubt lasts for so many ticks after the last.
+// A peer is doubted once so many readings in a row have had it wait beyond its [limits], which allow the
+// margin. The doubt lasts for so many ticks after the last.
 var rules = [causes]struct {
 	margin   time.Duration
 	readings int
@@ -56,7 +56,7 @@ const (
 	lateTicks = 30
 	// A peer's word counts for freshTicks.
 	freshTicks = 10
-	// A node's wait for its processor starts at nothing, so it shows what is usual only once it has been heard for warmTicks.
+	// A node's wait for its processor is a mean of few naps at first, so it shows what is usual only once it has been heard for warmTicks.
 	warmTicks = 7
 	// For unevenTicks after a dead node returns, the others still have its homes, and send it what it missed.
 	unevenTicks = 400
@@ -101,8 +101,9 @@ type peer struct {
 type Gauge struct {
 	now   uint64
 	peers map[topology.NodeID]*peer
-	peaks [peakTicks]time.Duration // what has been usual on the links
-	own   Word
+	// What has been usual on the links, and of the waits for a processor.
+	peaks, strains [peakTicks]time.Duration
+	own            Word
 
 	hold, until, lateUntil uint64
 }
@@ -163,8 +164,15 @@ func (g *Gauge) follow(links map[topology.NodeID]Link) {
 	}
 }
 
-// limits returns the most that a sound node waits for each thing, given what the median node does.
-func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
+// limits are the most that a sound node waits for each thing.
+type limits struct {
+	of [causes]time.Duration
+	// A wait for a processor of over starved makes a node late at once. One that has been found slow stays so until it is under recovered.
+	starved, recovered time.Duration
+}
+
+// limits goes by what the median node waits.
+func (g *Gauge) limits(r Readings) (l limits) {
 	var usual [causes]time.Duration
 	waits := [causes][]time.Duration{Processor: {r.Processor}, Disk: {r.Disk}}
 	for _, p := range g.peers {
@@ -175,9 +183,6 @@ func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
 			waits[Processor] = append(waits[Processor], p.waits[Processor])
 		}
 	}
-	if len(waits[Processor]) == 1 { // it may be this node that has just started
-		waits[Processor][0] = time.Second
-	}
 	for cause, all := range waits {
 		if slices.Sort(all); len(all) > 0 {
 			usual[cause] = all[(len(all)-1)/2]
@@ -187,13 +192,22 @@ func (g *Gauge) limits(r Readings) (limits [causes]time.Duration) {
 	usual[Network] = slices.Max(g.peaks[:])
 	usual[Late] = max(usual[Late], usual[Network]/farRatio)
 	for cause, rule := range rules {
-		limits[cause] = farRatio*usual[cause] + rule.margin
+		l.of[cause] = farRatio*usual[cause] + rule.margin
 	}
 	if r.Storm {
-		limits[Late] = farRatio*usual[Late] + stormMargin
-		limits[Network] = max(farRatio*usual[Network]+stormMargin, rules[Late].margin)
+		l.of[Late] = farRatio*usual[Late] + stormMargin
+		l.of[Network] = max(farRatio*usual[Network]+stormMargin, rules[Late].margin)
 	}
-	return limits
+	// A wait for a processor is a part of a second, so twice the usual may be more than any node can wait. Where
+	// the median swings, sound nodes take turns to be far above it for a moment.
+	margin := rules[Processor].margin
+	if len(waits[Processor]) == 1 { // it may be this node that has just started
+		margin = time.Second
+	}
+	g.strains[g.now%peakTicks] = usual[Processor]
+	l.of[Processor], l.recovered = usual[Processor]+margin, usual[Processor]+margin/2
+	l.starved = l.of[Processor] + slices.Max(g.strains[:])
+	return l
 }
 
 // doubts judges each peer beside the others.
@@ -201,13 +215,16 @@ func (g *Gauge) doubts(r Readings) (doubts []Verdict) {
 	limits, returned := g.limits(r), g.returned()
 	for id, p := range g.peers {
 		var first Cause
-		far := func(c Cause) bool { return p.waits[c] > limits[c] }
+		most := limits.of
+		if g.now < p.until[Processor] {
+			most[Processor] = limits.recovered
+		}
 		uneven := slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
 		for cause := causes - 1; cause > None; cause-- {
 			rule := rules[cause]
 			switch {
 			case p.news[cause] == 0:
-			case !far(cause) && (cause != Late || !far(Processor)), cause == Network && uneven:
+			case p.waits[cause] <= most[cause] && (cause != Late || p.waits[Processor] <= limits.starved), cause == Network && uneven:
 				p.streak[cause] = 0
 			default:
 				if p.streak[cause] += p.news[cause]; p.streak[cause] >= rule.readings {

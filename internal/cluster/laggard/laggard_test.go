@@ -1,6 +1,7 @@
 package laggard
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -216,5 +217,66 @@ func TestAWordSurvivesItsEncoding(t *testing.T) {
 	r := wire.NewReader(want.Append(nil))
 	if got := ReadWord(&r); !reflect.DeepEqual(got, want) || r.End() != nil {
 		t.Errorf("got %+v: %v", got, r.End())
+	}
+}
+
+// swing has each node lose a part of its processor that is drawn for each second, and measure that by two naps a tick.
+// Node 3 loses from least to most, and the others up to half. It returns how often node 0 began to pass over each.
+func swing(least, most float64) (c *cluster, passed [nodes]int) {
+	c, random := newCluster(), rand.New(rand.NewPCG(1, 61))
+	var strains [nodes]Strain
+	var taken [nodes]float64
+	for tick := range 1800 {
+		for i := range nodes {
+			if tick%10 == 0 && i == 3 {
+				taken[i] = least + (most-least)*random.Float64()
+			} else if tick%10 == 0 {
+				taken[i] = random.Float64() / 2
+			}
+			strains[i].Note(random.Float64() < taken[i])
+			c.states[i].processor = strains[i].Note(random.Float64() < taken[i])
+		}
+		before := c.slow[0]
+		c.run(1)
+		for _, v := range c.slow[0] {
+			if !slices.ContainsFunc(before, func(w Verdict) bool { return w.ID == v.ID }) {
+				passed[v.ID]++
+			}
+		}
+	}
+	return c, passed
+}
+
+func TestANodeWithHalfAProcessorIsNotPassedOverAndTakenBackByTurns(t *testing.T) {
+	c, passed := swing(0.3, 0.8)
+	times := 0
+	for _, n := range passed {
+		times += n
+	}
+	if times > 5 || !c.ever[Verdict{3, Processor}] {
+		t.Errorf("in three minutes the nodes were passed over %v times, with the verdicts %v", passed, c.ever)
+	}
+}
+
+// N1901.
+func TestAStarvedNodeIsNamedThoughTheOthersLoseAFifth(t *testing.T) {
+	c := newCluster()
+	for i := range c.states {
+		c.states[i].processor = 200 * ms
+	}
+	if c.spell(state{processor: 700 * ms}, 30, 3); !slices.Equal(c.slow[0], []Verdict{{3, Processor}}) {
+		t.Errorf("the verdicts are %v", c.slow[0])
+	}
+}
+
+// N1901.
+func TestAStrainIsTrueByTheTimeThatPeersCountIt(t *testing.T) {
+	var s Strain
+	var got time.Duration
+	for nap := range 2 * warmTicks {
+		got = s.Note(nap%4 > 0)
+	}
+	if want := 10 * time.Second / 14; (got - want).Abs() > ms {
+		t.Errorf("after ten late naps of 14 it is %v, want %v", got, want)
 	}
 }

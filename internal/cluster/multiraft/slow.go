@@ -56,10 +56,9 @@ func (h *Host) checkPace() {
 // watchProcessor works out for how much of each second other programs keep this one from running. Its
 // naps are of random lengths, or they could keep in step with another program's turns.
 func (h *Host) watchProcessor() {
-	for mean := time.Duration(0); h.ctx.Err() == nil; h.starved.Store(int64(mean)) {
-		if mean -= mean / napsAveraged; h.Nap(h.ctx, rand.N(probeInterval)) {
-			mean += time.Second / napsAveraged
-		}
+	var mean laggard.Strain
+	for h.ctx.Err() == nil {
+		h.starved.Store(int64(mean.Note(h.Nap(h.ctx, rand.N(probeInterval)))))
 	}
 }
 

@@ -54,8 +54,6 @@ const (
 	brokenLinkTicks    = 20
 	makeWayInterval    = 500 * time.Millisecond
 	maxMakeWayInterval = time.Minute
-	// A node's want of a processor is the mean of about napsAveraged naps, which take 0.8 s.
-	napsAveraged = 16
 	// slowWriteTicks in one sync, or 1.5 s, and a leader steps aside, if that is
 	// slowRatio times longer than a majority of the disks take.
 	slowWriteTicks = 15
