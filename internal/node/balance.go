@@ -97,6 +97,12 @@ func (n *Node) machine() storm.Machine {
 	return m
 }
 
+// comparePace tells the other nodes this one's pace, and returns the median node's.
+func (n *Node) comparePace(own storm.Pace) storm.Pace {
+	usual := n.host.Compare(multiraft.Figures{own.Resend, own.Spread})
+	return storm.Pace{Resend: usual[0], Spread: usual[1]}
+}
+
 func (n *Node) inStorm() bool {
 	g := n.openedGateway.Load()
 	return g != nil && g.InStorm()

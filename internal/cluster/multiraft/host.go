@@ -25,20 +25,21 @@ type Host struct {
 	self   NodeID
 	limits limits
 
-	ctx             context.Context
-	stop            context.CancelFunc
-	work            sync.WaitGroup
-	ticks           atomic.Uint64
-	wellConnectedAt atomic.Uint64 // a tick: see links.go
-	disk            diskGauge
-	slow            atomic.Pointer[slowNodes]
-	starved         atomic.Int64 // see watchProcessor
-	roundTrip       atomic.Int64
-	calm            atomic.Bool // all of its logs have grown slowly for calmWait
-	fatal           sync.Once
-	savingHistory   chan struct{} // held to take in a chunk of history, by one replica at a time
-	exports         exports
-	rollCallDue     chan struct{}
+	ctx                   context.Context
+	stop                  context.CancelFunc
+	work                  sync.WaitGroup
+	ticks                 atomic.Uint64
+	wellConnectedAt       atomic.Uint64 // a tick: see links.go
+	disk                  diskGauge
+	slow                  atomic.Pointer[slowNodes]
+	starved               atomic.Int64 // see watchProcessor
+	roundTrip             atomic.Int64
+	figures, usualFigures sharedFigures
+	calm                  atomic.Bool // all of its logs have grown slowly for calmWait
+	fatal                 sync.Once
+	savingHistory         chan struct{} // held to take in a chunk of history, by one replica at a time
+	exports               exports
+	rollCallDue           chan struct{}
 
 	openingWAL chan struct{} // a lock, which guards wal
 	wal        *raftstore.WAL

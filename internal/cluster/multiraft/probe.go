@@ -32,6 +32,7 @@ type probeReply struct {
 	steadyReach int
 	leaders     int // see [Host.leadersInReach]
 	word        laggard.Word
+	figures     Figures
 	sees        int // see [presence]
 }
 
@@ -50,9 +51,10 @@ type peer struct {
 	doubtedAt  uint64        // the tick at which it was last reported for being late
 	soundAt    uint64        // the tick by which it has not been slow for wellPeerTicks
 	probeReply
-	presence presence
-	hasNews  bool     // our own claims have changed, and it should ask for them now
-	doubted  []NodeID // and it should probe these
+	lastFigures Figures // of the last probe that was answered
+	presence    presence
+	hasNews     bool     // our own claims have changed, and it should ask for them now
+	doubted     []NodeID // and it should probe these
 }
 
 // answeredWithin reports whether the peer's last answer is less than so many ticks old, whatever has happened since.
@@ -122,6 +124,7 @@ func (h *Host) probePeers() {
 		h.rota.alertUntil = now + alertTicks
 	}
 	h.noteRoundTrip()
+	h.noteFigures()
 	watched, inTurn := h.rota.choose(ring)
 	for _, id := range ring {
 		p, watches := h.peers[id], slices.Contains(watched, id)
@@ -195,7 +198,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 		p.note(err == nil, h.ticks.Load())
 		p.probeReply = answer
 		if err == nil {
-			p.took = time.Since(p.askedAt)
+			p.took, p.lastFigures = time.Since(p.askedAt), answer.figures
 			h.gauge.Hear(id, answer.word)
 			p.presence.note(answer.sees, h.ticks.Load())
 		} else if !errors.Is(err, context.DeadlineExceeded) {
@@ -221,7 +224,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 		return probeReply{}, cmp.Or(context.Cause(ctx), err)
 	}
 	r := wire.NewReader(reply)
-	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), word: laggard.ReadWord(&r)}
+	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), word: laggard.ReadWord(&r), figures: readFigures(&r)}
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
 	answer.leaders = int(r.UpTo(math.MaxUint16))
@@ -247,7 +250,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	reply = wire.Uint(nil, h.disk.lag())
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	reply = h.gauge.Word().Append(reply)
+	reply = h.figures.load().append(h.gauge.Word().Append(reply))
 	reply = wire.Uint(wire.Uint(reply, h.reach()), h.steadyReach())
 	reply = wire.Uint(wire.Uint(reply, h.leadersInReach()), h.peersThere())
 	for group, term := range h.ownClaims() {

@@ -14,8 +14,8 @@ func play(p *Progress, n Node, reporting int, length time.Duration, now unit.Ins
 	}
 	for range reporting / 100 {
 		now = now.Add(length * 100 / time.Duration(reporting))
-		p.Answered(n, 100, 0, now)
-		told = p.AckDelay(n, now)
+		p.Answered(&n, Answers{Reports: 100, Unrepeated: 100}, now)
+		told = p.AckDelay(&n, now)
 	}
 	return told
 }
@@ -25,7 +25,7 @@ func TestTheLastAcknowledgementsDelayFollowsTheTrueRate(t *testing.T) {
 		n := Node{Machine: Machine{Packets: measured, Cores: 4}, Homes: 150_000, Mean: 150_000}
 		var p Progress
 		for storm, length := range []time.Duration{2 * time.Second, time.Second, 3 * time.Second} {
-			want := time.Duration(ackWork*float64(length)) + ackMargin
+			want := length + ackMargin // acknowledgements take as many packets as reports
 			if got := play(&p, n, 150_000, length, unit.Instant(time.Duration(1+storm)*time.Minute)); (got - want).Abs() > want/20 {
 				t.Errorf("at a measured %d, reports that took %v gave a delay of %v, want %v", measured, length, got, want)
 			}
@@ -41,8 +41,8 @@ func TestAStormsSlowStartLengthensNoDelay(t *testing.T) {
 		p.Queued(&n, now)
 	}
 	now = now.Add(200 * time.Millisecond)
-	p.Answered(n, 100, 0, now)
-	if got := p.AckDelay(n, now); got != n.ResendDelay(0) {
+	p.Answered(&n, Answers{Reports: 100, Unrepeated: 100}, now)
+	if got := p.AckDelay(&n, now); got != n.ResendDelay(0) {
 		t.Errorf("the first homes would wait %v for a gateway that may die, and not %v", got, n.ResendDelay(0))
 	}
 }
@@ -66,9 +66,23 @@ func TestAWaitForALeaderIsNotTakenForAStormsPace(t *testing.T) {
 	now = now.Add(4 * time.Second)
 	for range 8 {
 		now = now.Add(5 * time.Millisecond)
-		p.Answered(n, 8, 0, now)
-		if got := p.AckDelay(n, now); got > time.Second {
+		p.Answered(&n, Answers{Reports: 8, Unrepeated: 8}, now)
+		if got := p.AckDelay(&n, now); got > time.Second {
 			t.Fatalf("a home that loses its acknowledgement would wait %v for an idle gateway", got)
 		}
+	}
+}
+
+func TestTheFirstAcknowledgementsOfALongStormWaitForItsEnd(t *testing.T) {
+	n, now := even(143_000, 4, 300_000), unit.Instant(time.Minute)
+	var p Progress
+	for range 100_000 {
+		p.Queued(&n, now)
+	}
+	now = now.Add(1200 * time.Millisecond)
+	p.Answered(&n, Answers{Reports: 20_000}, now)
+	// 140,000 of its 630,000 packets have taken 1.2 s, which is half of the rate that calm foretold.
+	if got := p.AckDelay(&n, now); got < 4200*time.Millisecond || got > 5*time.Second {
+		t.Errorf("they wait %v, and the reports %v", got, n.ResendDelay(0))
 	}
 }

@@ -2,9 +2,9 @@
 // gateway forwards, when a leader commits, how long a device waits for a reply, and
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
-// No setting says how fast a node is. Each measures its Machine in calm, and that gives how long a storm will
-// keep it busy. Package balance divides the homes so that this is the same for every node. The reports go
-// first, and acknowledgements wait for them at the gateway, unless their curves have changed. See [Progress].
+// No setting says how fast a node is. Homes are paced by what the reports of the last storm took, and by how far this one has got: see
+// [Pace] and [Progress]. What a node measures of its Machine in calm paces its first storm, bounds the rest, and lets package balance
+// divide the homes. The reports go first, and acknowledgements wait for them at the gateway, unless their curves have changed.
 //
 // Batches grow when a disk or a link is slow. When CPU is the bottleneck, batches shrink and take the newest
 // requests, so that homes which are already late wait least. A resend that comes too soon costs little: the
@@ -79,6 +79,10 @@ type Node struct {
 	Seats float64
 	// Carried, unless zero, is its [Throughput].
 	Carried PacketRate
+	// PerReport, unless zero, is as [Progress.PerReport] returns it.
+	PerReport time.Duration
+	// Usual is the median node's pace, or zero if that is not known.
+	Usual Pace
 }
 
 // Gateways forward at the same moments of cluster time, so that one entry serves them all. Each entry
@@ -156,18 +160,6 @@ func CommitDelay(took time.Duration) time.Duration {
 	return max(UrgentInterval/2-took, min(took/8, shard.CommitInterval))
 }
 
-// These set how long a device waits for a reply before its first resend. A shorter wait finds a dead
-// gateway or a lost packet sooner. But even a merged copy costs a packet, so the wait is as long as
-// the node needs to answer every report. The reports are half of a storm, but reportsPercent
-// allows for a machine that turns out slower than it measured.
-const (
-	MinResendDelay = 300 * time.Millisecond
-	maxResendDelay = 6 * time.Second
-	reportsPercent = 70
-	// resendLead brings the resend forward. A short storm is over before copies can pile up, and a lost report would wait.
-	resendLead = 450 * time.Millisecond
-)
-
 // length returns how long a storm should keep the node busy.
 func (n Node) length() time.Duration { return n.lengthAt(packetsPerHome) }
 
@@ -182,27 +174,6 @@ func (n Node) lengthAt(packets float64) time.Duration {
 
 // RequestLife returns how long the node's homes may wait for one request's reply in a storm.
 func (n Node) RequestLife() time.Duration { return plan.StormRequestLife(n.ResendDelay(0)) }
-
-// ResendDelay returns the wait that a reply tells its device to use. took is the time spent committing
-// and sending that reply. If it is longer than the estimate, this node or a peer is slower than
-// expected, and took is used instead.
-func (n Node) ResendDelay(took time.Duration) time.Duration {
-	expected := max(n.length()*reportsPercent/100-resendLead-n.spared(), MinResendDelay)
-	measured := min(took, 3*expected) // capped, since one election does not predict the next wait
-	return min(max(expected, measured), maxResendDelay)
-}
-
-// sendsPerLease lets a device try each gateway twice, with time to spare.
-const sendsPerLease = 12
-
-// WithinLease cuts a resend delay that a hold-up has stretched, so that it cannot use up a short lease. A lease
-// of zero is unknown. It leaves what a storm always needs, since earlier resends would only lengthen that.
-func (n Node) WithinLease(delay, lease time.Duration) time.Duration {
-	if lease == 0 || delay <= lease/sendsPerLease {
-		return delay
-	}
-	return min(delay, max(lease/sendsPerLease, n.ResendDelay(0)))
-}
 
 const (
 	// lateWait is the wait at a gateway beyond which a resend is more likely due to a queue than to a

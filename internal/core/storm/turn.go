@@ -9,6 +9,8 @@ import (
 // A long storm is spread, and fills its link only if the spread was too short, as it is once a site is lost. Nothing can call back
 // the homes that have yet to report. But each reply can keep two more packets off the link until those are in. See journal/reminders.md.
 const (
+	// A storm with no more than slightSpread ends before turns could help.
+	slightSpread = 3 * time.Second
 	// queuedRoundTrip, to most peers, shows that a queue has begun to build.
 	queuedRoundTrip = 200 * time.Millisecond
 	// Turns begin only while more than stillToCome of the reports have yet to arrive. After that a queue holds up none of them.
@@ -23,12 +25,12 @@ const (
 // Hold returns how long the home whose report is being answered is to keep its acknowledgement, given how long most peers now take to answer.
 // While there is a queue, it books the link's next free turn after the reports. So only as many homes are held as keep the queue short.
 func (p *Progress) Hold(n *Node, roundTrip time.Duration, now unit.Instant) time.Duration {
-	if p.spread <= longestWave || roundTrip < queuedRoundTrip || now > p.booked && n.lacking(p.queued) <= stillToCome*n.Homes {
+	if p.spread <= slightSpread || roundTrip < queuedRoundTrip || now > p.booked && lacking(n.Homes, p.queued) <= stillToCome*n.Homes {
 		return 0
 	}
 	// They may come more slowly than the link could carry them. The last are those that first tried a lost gateway.
 	coming := min(time.Duration(float64(now.Sub(p.began))*n.Homes/float64(max(p.queued, 1))), p.spread+n.ResendDelay(0)/2)
-	reportsEnd := max(now.Add(n.timeFor(p.reportPacketsLeft(n))), p.began.Add(coming))
+	reportsEnd := max(now.Add(n.timeFor(p.reportPacketsLeft(n.Homes))), p.began.Add(coming))
 	p.booked = min(max(p.booked, reportsEnd).Add(n.timeFor(packetsPerTurn)), now.Add(longestHold))
 	return p.booked.Sub(now)
 }

@@ -130,19 +130,23 @@ func (w *worker) match(p *page, answers shard.Answers, now unit.Instant) shard.A
 	w.begin()
 	w.gateway.mu.Lock()
 	defer w.gateway.mu.Unlock()
-	acknowledgements := 0
+	counted := storm.Answers{Reports: p.reports}
 	for i := range requests {
 		w.gateway.cache.prefetch(requests[i].position)
-		if requests[i].acknowledging && !requests[i].reporting {
-			acknowledgements++
+		switch c := &requests[i]; {
+		case c.reporting && c.iv.Attempt() == 0:
+			counted.Unrepeated++
+		case c.acknowledging && !c.reporting:
+			counted.Acknowledgements++
 		}
 	}
 	w.gateway.notePackets(&w.node, len(requests), now)
-	w.gateway.crowd.Add(p.reports+acknowledgements, w.node.Cores, now)
+	w.gateway.crowd.Add(counted.Reports+counted.Acknowledgements, w.node.Cores, now)
 	w.gateway.crowdedUntil.Store(int64(w.gateway.crowd.Until))
-	w.gateway.progress.Answered(w.node, p.reports, acknowledgements, now)
-	ackDelay := w.gateway.progress.AckDelay(w.paced, now)
-	longestResend := max(ackDelay, w.paced.ResendDelay(0))
+	w.gateway.progress.Answered(&w.node, counted, now)
+	w.gateway.perReport.Store(int64(w.gateway.progress.PerReport()))
+	ackDelay := w.gateway.progress.AckDelay(&w.node, now)
+	longestResend := max(ackDelay, w.node.ResendDelay(0))
 	stormLeft, roundTrip := w.gateway.progress.Booked(now), w.gateway.cfg.RoundTrip()
 	if now < w.gateway.surge.Until {
 		stormLeft = max(stormLeft, w.gateway.progress.Left(&w.node, now))

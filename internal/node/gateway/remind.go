@@ -45,7 +45,7 @@ func (w *worker) sendReminders() (more bool) {
 	w.answers, w.bodies = w.answers[:0], w.bodies[:0]
 	g.mu.Lock()
 	due := g.awaited.AppendDue(nil, now)
-	ackDelay := g.progress.AckDelay(w.paced, now)
+	ackDelay := g.progress.AckDelay(&w.node, now)
 	for i := range due {
 		if v := g.cache.at(due[i].position); v.newest == due[i].number && v.reply.size > 0 {
 			start := len(w.bodies)

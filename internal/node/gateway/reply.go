@@ -67,14 +67,12 @@ type answer struct {
 type replier struct {
 	gateway *Gateway
 	// These are looked up for the first reply of a batch, and used for all of them.
-	keys   *Keys
-	plan   *balance.Plan
-	layout topology.Topology
-	peers  []topology.NodeID
-	node   storm.Node
-	slow   bool
-	// paced is the node for which homes are paced. That is this one, unless it is slow and sends them to others.
-	paced          storm.Node
+	keys           *Keys
+	plan           *balance.Plan
+	layout         topology.Topology
+	peers          []topology.NodeID
+	node           storm.Node
+	slow           bool
 	commonProtocol checkin.Protocol
 
 	body, sealed []byte
@@ -92,9 +90,6 @@ func (r *replier) begin() {
 		r.commonProtocol = cfg.CommonProtocol()
 	}
 	r.node, r.slow = r.gateway.describe(), cfg.Slow()
-	if r.paced = r.node; r.slow {
-		r.paced.Carried = 0
-	}
 }
 
 // reply adds the gateway's fields to a shard's reply, seals it, and queues it for sending.
@@ -106,7 +101,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 		return Malformed
 	}
 	r.begin()
-	reply.Resend = r.paced.ResendDelay(a.took)
+	reply.Resend = r.node.ResendDelay(a.took)
 	if to.reporting && reply.Plan.Version != 0 {
 		reply.Confirm = true // an acknowledgement that is already in the queue leaves the node no idle moment
 		reply.Resend = max(cmp.Or(a.ackDelay, reply.Resend), min(a.took, reply.Resend))
@@ -114,12 +109,12 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	if reply.Hold = min(a.hold, storm.LongestPutOff(reply.Plan.Lease)); reply.Hold > 0 {
 		reply.Resend = storm.TurnResend
 	}
-	reply.Resend = r.paced.WithinLease(reply.Resend, reply.Plan.Lease)
+	reply.Resend = r.node.WithinLease(reply.Resend, reply.Plan.Lease)
 	if to.patient {
 		reply.Next = storm.AfterStorm(reply.Next, a.stormLeft, time.Duration(to.leaseS)*time.Second)
 	}
 	reply.Reminder = a.reminder
-	reply.Spread = r.paced.Spread()
+	reply.Spread = r.node.Pace().Spread
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
@@ -208,5 +203,16 @@ func (g *Gateway) describe() storm.Node {
 	if g.cfg.Slow() { // it is given none, but those that have not heard so still come
 		homes = plan.Mean
 	}
-	return storm.Node{Machine: g.cfg.Machine(), Homes: homes, Mean: plan.Mean, Seats: plan.Seats, Carried: storm.PacketRate(g.carried.Load())}
+	n := storm.Node{
+		Machine: g.cfg.Machine(), Homes: homes, Mean: plan.Mean, Seats: plan.Seats,
+		Carried: storm.PacketRate(g.carried.Load()), PerReport: time.Duration(g.perReport.Load()),
+	}
+	if g.cfg.Compare != nil {
+		var own storm.Pace
+		if homes > 0 { // in a cluster with few shards, most nodes have none
+			own = n.OwnPace()
+		}
+		n.Usual = g.cfg.Compare(own)
+	}
+	return n
 }
