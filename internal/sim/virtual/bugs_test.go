@@ -32,6 +32,9 @@ type bug func(group topology.GroupID, entry []byte) []byte
 
 func (m *machine) intercept(group topology.GroupID, entry []byte) []byte {
 	m.processor.apply(entry)
+	if m.tenancy != nil {
+		m.tenancy.apply(entry)
+	}
 	if planted := m.bug.Load(); planted != nil {
 		return (*planted)(group, entry)
 	}

@@ -121,6 +121,9 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 		if err != nil {
 			return nil, err
 		}
+		if strings.HasPrefix(s.Name, rented) {
+			m.tenancy = newTenancy(s.Seed<<8+uint64(i), s.Cluster.Rate(i))
+		}
 		c.machines = append(c.machines, m)
 		for other := range sites {
 			c.tcp.SetDistance(m.id, topology.NodeID(other+1), s.Cluster.Delay(i, other))

@@ -38,6 +38,7 @@ type machine struct {
 	random    *rand.Rand
 	link      *uplink.Link
 	processor processor
+	tenancy   *tenancy     // nil unless it is rented
 	build     format.Build // nil until it is upgraded
 	bind      string       // empty until it is given another address
 
@@ -102,7 +103,9 @@ func (m *machine) Start() (err error) {
 	if m.crowded {
 		world.SpareCores = func() float64 { return 0.05 }
 	}
-	if m.limited {
+	if m.tenancy != nil {
+		world = m.tenancy.wrap(world, m.site().Mesh)
+	} else if m.limited {
 		world = m.link.Wrap(world, m.site().Mesh)
 	}
 	if m.starved {
@@ -277,7 +280,7 @@ func (l *life) nap(ctx context.Context, d time.Duration) bool {
 	clock.Sleep(ctx, d)
 	due := time.Now()
 	l.running()
-	return time.Since(due) > 0
+	return time.Since(due) > 0 || l.tenancy != nil && rand.Float64() < l.tenancy.taken()
 }
 
 func (m *machine) SetClock(ahead time.Duration) error {
