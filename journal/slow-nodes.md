@@ -184,6 +184,7 @@ The last row is the price. So small a fleet needs little of a processor, and the
 - **Where all links are full, a sound node is still late for a moment,** in about half of the storms. Its groups then elect other leaders, and its homes are sent elsewhere.
   **With a site lost that costs time.** Under ten orders of `TestALongStormEndsThoughItsLinksAreFewerAndSlower`, survivors were late up to six times in the storm, which took 28.7 to 37.4 s. Whoever built the reminders saw 52 and 74 s in 2 of 16 runs, where the limit is 60, and suspects this.
   So no lateness is heeded while two nodes are away, which took 28.9 to 32.8 s under the same orders.
+- The rule for a processor has [since changed](closed-loop.md#a-steady-verdict-on-a-processor).
 - A node that has lost under about a third of its processor is not doubted. Nor is one that is slow by its own work, as in a long settlement, unless its pings are late.
 - The naps have met only a process that is stopped and continued. A program that shares a core fairly lets a sleeper run first, so that node may be found only once it is busy.
 - None of this has run on separate machines, where the first storm took 18 s.
