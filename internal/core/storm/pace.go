@@ -33,7 +33,9 @@ const (
 func (n Node) OwnPace() Pace {
 	own := n.firstPace()
 	if n.PerReport > 0 {
-		own.Resend = min(max(time.Duration(float64(n.PerReport)*n.Homes)-resendLead, MinResendDelay), mostDoubt*own.Resend)
+		n.Carried = 0 // that has come from the same storm, and would count twice
+		most := max(own.Resend, mostDoubt*n.firstPace().Resend)
+		own.Resend = min(max(time.Duration(float64(n.PerReport)*n.Homes)-resendLead, MinResendDelay), most)
 	}
 	return own
 }
