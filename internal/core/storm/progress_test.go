@@ -12,7 +12,9 @@ func play(p *Progress, n Node, reporting int, length time.Duration, now unit.Ins
 	for range reporting {
 		p.Queued(&n, now)
 	}
+	p.Carried(int(packetsPerRequest * float64(reporting)))
 	for range reporting / 100 {
+		p.Carried(100)
 		now = now.Add(length * 100 / time.Duration(reporting))
 		p.Answered(&n, Answers{Reports: 100, Unrepeated: 100}, now)
 		told = p.AckDelay(&n, now)
@@ -63,8 +65,10 @@ func TestAWaitForALeaderIsNotTakenForAStormsPace(t *testing.T) {
 	for range 64 {
 		p.Queued(&n, now)
 	}
+	p.Carried(64)
 	now = now.Add(4 * time.Second)
 	for range 8 {
+		p.Carried(8)
 		now = now.Add(5 * time.Millisecond)
 		p.Answered(&n, Answers{Reports: 8, Unrepeated: 8}, now)
 		if got := p.AckDelay(&n, now); got > time.Second {
@@ -81,8 +85,13 @@ func TestTheFirstAcknowledgementsOfALongStormWaitForItsEnd(t *testing.T) {
 	}
 	now = now.Add(1200 * time.Millisecond)
 	p.Answered(&n, Answers{Reports: 20_000}, now)
+	p.Carried(140_000)
 	// 140,000 of its 630,000 packets have taken 1.2 s, which is half of the rate that calm foretold.
 	if got := p.AckDelay(&n, now); got < 4200*time.Millisecond || got > 5*time.Second {
 		t.Errorf("they wait %v, and the reports %v", got, n.ResendDelay(0))
+	}
+	// Copies that have taken the link show that it is quicker than the answers make it seem.
+	if p.Carried(140_000); p.AckDelay(&n, now) > 3*time.Second {
+		t.Errorf("after as many copies they wait %v", p.AckDelay(&n, now))
 	}
 }
