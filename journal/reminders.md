@@ -1,8 +1,8 @@
 # Reminders and turns
 
 **Today** a gateway finds the lost packets of a storm, since a home cannot. It [repeats](../internal/core/reminder/reminder.go) a reply that alone of its fellows has not been acknowledged.
-A home leaves a gateway that lets a long wait pass. An overfull link gives acknowledgements [turns](../internal/core/storm/turn.go).
-The short spread of reports that this page tells of is gone, and the waits [now follow what storms take](closed-loop.md).
+A home leaves a gateway that lets a long wait pass. Reports are spread over the time that they need on the link, and an overfull link gives acknowledgements [turns](../internal/core/storm/turn.go).
+The waits [now follow what storms take](closed-loop.md).
 
 ## The problem
 

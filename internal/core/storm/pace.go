@@ -1,6 +1,9 @@
 package storm
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Pace is what homes must be told before a storm, since each reports before it has heard a word of that storm. All gateways name
 // the median node's. So homes leave a slow gateway when the others would have answered, and do not wait for it. See journal/closed-loop.md.
@@ -21,7 +24,13 @@ const (
 	// Nothing that a node has seen counts for over mostDoubt times what it expected. One outage does not predict the next wait.
 	mostDoubt = 3
 
-	// In a storm of up to longStorm the reports may queue. That keeps a node busier than any guess at its rate would.
+	// packetsPerReport is a report, the copies that some homes send of it, and its way to the shard.
+	packetsPerReport = 1.4
+	// Reports that pass the link within shortWave hold up little, and a slow link shows sooner if they come at once.
+	// Devices take a spread of over longestWave for a long storm's.
+	shortWave, longestWave = 800 * time.Millisecond, 3 * time.Second
+
+	// In a storm of up to longStorm the acknowledgements may queue. That keeps a node busier than any guess at its rate would.
 	longStorm = 9 * time.Second
 	// No storm ends before its spread does, so that goes by the fewest packets that a home can need. See journal/congestion.md.
 	leastPerHome = 4
@@ -40,12 +49,22 @@ func (n Node) OwnPace() Pace {
 	return own
 }
 
-// firstPace goes by the node's rate alone. Only a long storm is spread: otherwise little would be committed before the homes resent, and filled the
+// firstPace goes by the node's rate alone. A long storm is spread over most of its length: otherwise little would be committed before the homes resent, and filled the
 // link again (journal/six-million.md). That is sure to spare a report a third of the spread, even if the node gains a lost site's homes.
 func (n Node) firstPace() Pace {
 	length := n.lengthAt(leastPerHome)
 	spread := min(max(5*(length-longStorm), 0), length, maxSpread)
-	return Pace{Resend: max(n.length()*reportsPercent/100-resendLead-spread/3, MinResendDelay), Spread: spread}
+	return Pace{Resend: max(n.length()*reportsPercent/100-resendLead-spread/3, MinResendDelay), Spread: max(spread, n.wave())}
+}
+
+// wave returns how long the reports need to pass the link. To spread them over so long delays none of
+// them, and the first are committed while the rest come. See journal/reminders.md.
+func (n Node) wave() time.Duration {
+	wave := time.Duration(packetsPerReport * n.Homes * float64(time.Second) / float64(cmp.Or(n.Carried, n.Packets, usualRate)))
+	if wave < shortWave {
+		return 0
+	}
+	return min(wave, longestWave)
 }
 
 // Pace returns the one that the node names.

@@ -8,7 +8,7 @@ import (
 )
 
 // The machines are those of journal/six-million.md.
-func TestOnlyALongStormIsSpread(t *testing.T) {
+func TestOnlyALongStormIsSpreadForLongerThanItsReportsNeed(t *testing.T) {
 	for name, c := range map[string]struct {
 		homes       float64
 		machine     Machine
@@ -16,8 +16,8 @@ func TestOnlyALongStormIsSpread(t *testing.T) {
 	}{
 		"a pilot":                      {200, Machine{}, 0, 0},
 		"240,000 homes on five cores":  {48_000, Machine{Packets: 200_000, Cores: 1}, 0, 0},
-		"a million on seven nodes":     {143_000, Machine{Packets: 200_000, Cores: 4}, 0, 0},
-		"that million on four of them": {250_000, Machine{Packets: 250_000, Cores: 4}, 0, 0},
+		"a million on seven nodes":     {143_000, Machine{Packets: 200_000, Cores: 4}, 715 * time.Millisecond, 1100 * time.Millisecond},
+		"that million on four of them": {250_000, Machine{Packets: 250_000, Cores: 4}, time.Second, 1500 * time.Millisecond},
 		"six million on 15":            {400_000, Machine{Packets: 250_000, Cores: 8}, 10 * time.Second, maxSpread},
 		"a wild measurement":           {400_000, Machine{Packets: 1000, Cores: 8}, 0, maxSpread},
 	} {
@@ -33,7 +33,7 @@ func TestASlowNodeNamesThePaceOfTheOthers(t *testing.T) {
 		t.Fatalf("its own pace is %+v", own)
 	}
 	slow.Usual = even(143_000, 4, 200_000).OwnPace()
-	if got := slow.Pace(); got.Spread != 0 || slow.ResendDelay(0) != slow.Usual.Resend {
+	if got := slow.Pace(); got.Spread > longestWave || slow.ResendDelay(0) != slow.Usual.Resend {
 		t.Errorf("it names %+v, and the others %+v", got, slow.Usual)
 	}
 }

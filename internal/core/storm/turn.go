@@ -9,8 +9,6 @@ import (
 // A long storm is spread, and fills its link only if the spread was too short, as it is once a site is lost. Nothing can call back
 // the homes that have yet to report. But each reply can keep two more packets off the link until those are in. See journal/reminders.md.
 const (
-	// A storm with no more than slightSpread ends before turns could help.
-	slightSpread = 3 * time.Second
 	// queuedRoundTrip, to most peers, shows that a queue has begun to build.
 	queuedRoundTrip = 200 * time.Millisecond
 	// Turns begin only while more than stillToCome of the reports have yet to arrive. After that a queue holds up none of them.
@@ -25,7 +23,7 @@ const (
 // Hold returns how long the home whose report is being answered is to keep its acknowledgement, given how long most peers now take to answer.
 // While there is a queue, it books the link's next free turn after the reports. So only as many homes are held as keep the queue short.
 func (p *Progress) Hold(n *Node, roundTrip time.Duration, now unit.Instant) time.Duration {
-	if p.spread <= slightSpread || roundTrip < queuedRoundTrip || now > p.booked && lacking(n.Homes, p.queued) <= stillToCome*n.Homes {
+	if p.spread <= longestWave || roundTrip < queuedRoundTrip || now > p.booked && lacking(n.Homes, p.queued) <= stillToCome*n.Homes {
 		return 0
 	}
 	// They may come more slowly than the link could carry them. The last are those that first tried a lost gateway.
