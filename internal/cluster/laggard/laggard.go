@@ -195,7 +195,8 @@ func (g *Gauge) limits(r Readings) (l limits) {
 		l.of[cause] = farRatio*usual[cause] + rule.margin
 	}
 	if r.Storm {
-		l.of[Late] = farRatio*usual[Late] + stormMargin
+		// The longer all queues have been, the more they differ, and the longer an election would take.
+		l.of[Late] = max(farRatio*usual[Late]+stormMargin, farRatio*usual[Network]-stormMargin)
 		l.of[Network] = max(farRatio*usual[Network]+stormMargin, rules[Late].margin)
 	}
 	// A wait for a processor is a part of a second, so twice the usual may be more than any node can wait. Where

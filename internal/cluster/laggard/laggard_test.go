@@ -106,6 +106,11 @@ func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
 			c.run(5)
 			c.spell(state{queue: 1100 * ms}, 5, 3)
 		}, nil},
+		"its queue is the last of several long ones to clear": {func(c *cluster) {
+			c.storm = true
+			c.spell(state{queue: 500 * ms}, 10, all...)
+			c.spell(state{queue: 1600 * ms}, 5, 3)
+		}, nil},
 		"its disk is slow":          {func(c *cluster) { c.spell(state{disk: 300 * ms}, 60, 3) }, []Verdict{{3, Disk}}},
 		"its disk stalls once":      {func(c *cluster) { c.spell(state{disk: 3 * time.Second}, 30, 3) }, nil},
 		"it was paused":             {func(c *cluster) { c.spell(state{silent: true}, 30, 3) }, []Verdict{{3, Late}}},
