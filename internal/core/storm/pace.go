@@ -19,7 +19,7 @@ const (
 	maxResendDelay = 6 * time.Second
 	// resendLead brings the resend forward. A short storm is over before copies can pile up, and a lost report would wait.
 	resendLead = 450 * time.Millisecond
-	// Until a node has seen a storm, it takes the reports to need reportsPercent of what calm foretells for the whole.
+	// The reports are taken to need at least reportsPercent of what calm foretells for the whole.
 	reportsPercent = 70
 	// Nothing that a node has seen counts for over mostDoubt times what it expected. One outage does not predict the next wait.
 	mostDoubt = 3
@@ -38,13 +38,12 @@ const (
 	maxSpread = 12 * time.Second
 )
 
-// OwnPace returns the pace that would suit this node.
+// OwnPace returns the pace that would suit this node. A quick storm does not shorten it, since the next may lose a site.
 func (n Node) OwnPace() Pace {
 	own := n.firstPace()
 	if n.PerReport > 0 {
 		n.Carried = 0 // that has come from the same storm, and would count twice
-		most := max(own.Resend, mostDoubt*n.firstPace().Resend)
-		own.Resend = min(max(time.Duration(float64(n.PerReport)*n.Homes)-resendLead, MinResendDelay), most)
+		own.Resend = max(own.Resend, min(time.Duration(float64(n.PerReport)*n.Homes)-resendLead, mostDoubt*n.firstPace().Resend))
 	}
 	return own
 }

@@ -49,7 +49,7 @@ func TestHomesWaitAsLongAsTheLastStormsReportsTook(t *testing.T) {
 	}{
 		{"a dip that few homes saw", 50_000, 4 * time.Second, first},
 		{"a storm that was slower than calm foretold", 100_000, 4 * time.Second, 4*time.Second - resendLead},
-		{"a quicker one", 100_000, time.Second, time.Second - resendLead},
+		{"a quicker one", 100_000, time.Second, first},
 		{"an outage", 100_000, 40 * time.Second, mostDoubt * first},
 	} {
 		play(&p, n, c.reporting, c.took, unit.Instant(time.Duration(1+storm)*time.Minute))

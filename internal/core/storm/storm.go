@@ -3,7 +3,7 @@
 // which resends a gateway serves. The device's half is in device/retry.go.
 //
 // No setting says how fast a node is. Homes are paced by what the reports of the last storm took, and by how far this one has got: see
-// [Pace] and [Progress]. What a node measures of its Machine in calm paces its first storm, bounds the rest, and lets package balance
+// [Pace] and [Progress]. What a node measures of its Machine in calm sets the least and the most of that, and lets package balance
 // divide the homes. The reports go first, and acknowledgements wait for them at the gateway, unless their curves have changed.
 //
 // Batches grow when a disk or a link is slow. When CPU is the bottleneck, batches shrink and take the newest
