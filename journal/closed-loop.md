@@ -1,7 +1,7 @@
 # Pacing by what storms take
 
 **Today** a home waits for the reply to its report as long as the last storm's reports took, and for that to its acknowledgement until this storm should be over.
-All gateways name [the median node's figures](../internal/core/storm/pace.go). What a node measures in calm still paces its first storm, bounds the rest, and spreads a storm of over 9 s.
+All gateways name [the median node's figures](../internal/core/storm/pace.go). What a node measures in calm still sets the least and the most of the first wait, and the spread.
 We meant to delete that too, and [could not](#what-remains-of-the-forecast).
 
 ## The problem
@@ -37,10 +37,8 @@ The variant `closed-loop` has a switch for each, which is named in the last colu
 | and an acknowledgement waits for the storm's end, at its pace so far | 8.0 to 8.9 | 8.2 to 9.6 | 2.5 to 2.8 | `ack=1` |
 | and a report waits as long as the last storm's did | 7.5 to 9.0 | 8.1 to 9.5 | 2.4 to 2.8 | `learn=1.2` |
 | and a steady verdict on a processor | 7.7 to 9.4 | 8.9 to 9.2 | 2.4 to 2.8 | `proc=0.3` |
-| and no spread for a storm of under 9 s | 7.5 to 8.9 | 8.3 to 9.2 | 2.4 to 2.9 | `nowave` |
 
 The median gains little here, since no node measures itself far too low. It is there for the 12 s, which the first model and the machines showed.
-The short spread had hidden some of the timer's error: without it, and with the old timers, the sound case took 9.5 to 10.9 s. With the new ones it gains nothing, and on machines it had left the processor idle, so it is gone. On a link that costs about 0.3 s.
 
 Only first attempts are timed, as in TCP, or the timer would feed on itself. The time is taken when three quarters of the homes are answered, so that a lost node's shards do not set it.
 It counts for at most three times what calm foretold, and not at all where a lease is too short for it.
@@ -57,11 +55,27 @@ Each is added to the fourth or fifth row above. The cases on links are [those of
 | **Serving every copy.** No resend is left to the first gateway, and one that the shard has seen gets no reply | 7.2 to 8.3 | 8.6 to 10.8 | *thousand* 8.9 against 7.7, and *collapse* 34 against 31 | `quiet,serve` |
 | **Turns in every storm,** in place of the learnt wait | 8.5 to 10.2 | 8.4 to 9.8 | | `hold=1` |
 | a fixed 110% of the forecast, in place of the learnt wait | 7.5 to 8.7 | 8.3 to 8.9 | | `pct=110` |
+| **No short spread** | 7.5 to 8.9 | 8.3 to 9.2 | *half* 23 to 26 against 19 to 22, in three runs each | `nowave` |
 | homes are not divided by the nodes' measured rates | 7.4 to 8.7 | 8.0 to 10.3 | | `nobal` |
 
 Shedding is the truest closed loop, and does as well for a weak node as passing it over. But a home that is shed gets no reminder, and on full links it cost a tenth or more.
 Turns have the best "saved", 5.1 to 6.5 s against 6.0 to 7.2, but a held home that loses a packet sets the p99.
 The fixed 110% does as well as learning, in the one model that it was fitted to. It would double the first wait of a small fleet, whose dead gateway must be left at once.
+
+We had deleted the short spread, which gains nothing on a processor, and on machines seemed to lose 0.3 s. On links it matters: without it two fault tests failed, in one of which a link at half of its rate was not named. So it is back.
+
+## What the first version missed
+
+`TestHomesArePacedByWhatTheLinksCarry` allows its first storm 10 s. The old rules took 8.5 to 10.6 s over five seeds, so it had little to spare.
+
+| what was seen | cause | change, and what followed |
+|---|---|---|
+| 8.7 to 11.1 s, and 6.2 to 6.5 in the second storm | The learnt wait was bounded by a rate from the same congested storm | It is bounded by calm alone. The second storm took 5.2 to 5.7 s |
+| Still over 10 s in four runs of eight | The pace left out copies, which were most of the packets. So an acknowledgement's timer ran 2 s past the storm's end | Every packet counts. One run of 14 failed |
+| That run took 11.1 s | In another, a sound node whose queue was the last to clear was passed over. We suppose that its elections held this one up | Where the median's queue has passed 0.5 s, a node is late only at nearly twice that. Nine runs took 7.7 to 8.5 s |
+| On links, the storm at the loss of a site took 10.2 to 13.1 s, with up to 3.8 packets | Quick storms had taught a wait with nothing to spare | What is learnt can only lengthen the wait. Three runs took 8.9 to 9.1 s, with 2.9 packets |
+
+A timer of 70% of what is left, and one that ignores how long the reply itself took, gained nothing there.
 
 ## The result
 
@@ -88,5 +102,6 @@ With the model's swings, `TestANodeWithHalfAProcessorIsNotPassedOverAndTakenBack
 Every home reports before it has heard a word of this storm. So its first wait must be named beforehand, and the best that can be known is the last storm. A node that has seen none has only calm.
 
 - **The long spread.** Without it and its turns (`nolong`), *large* took 16.7 s, and 33.3 at the loss of a site, against about 14 and 21. *Collapse* took 85 s against 31. A spread storm arrives at the pace that was named, so it cannot show that a shorter one would have done. It still goes by the measured rate, now the median node's.
+- **The short spread,** and the least first wait, for the reasons above.
 - **The division of homes** goes by calm's rates. In the model it gave one of two like machines 40% more homes than the other, though we could not show that this cost time.
 - A restarted node forgets what it has timed, and names the others' pace meanwhile.
