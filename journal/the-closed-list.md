@@ -134,4 +134,4 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1750](bugs/B1750-a-replayed-move-reaches-into-remembered-time.md) | A replayed move reached into remembered time | mended | `apiserver.TestADipBeforeAMoveIsReplayedIsBookedWhereTheHomeServed` | |
 | [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | mended | `apiserver.TestAStatementHasNoPayFactorUntilTheRosterIsConfirmed` | There is no pay factor before `device confirm`, or while moves wait |
 | [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | said | `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack` | `region_unknown`, unless the plan shows the product. It needs the later copy of the audit log |
-| [C1960](bugs/C1960-a-leases-last-millisecond-lost-its-room.md) | A plan lost its room in its lease's last millisecond | mended | `ledger.TestAPlanWithUnderAMillisecondLeftKeepsItsRoom` | |
+| [C1960](bugs/C1960-a-leases-last-millisecond-lost-its-room.md) | A plan lost its room in its lease's last millisecond | mended | `shard.TestAPlanThatIsAcknowledgedInItsLastMillisecondIsInTheCeiling` | |
