@@ -59,7 +59,7 @@ Each figure is the worst error in percent, with the dip 5 s after the homes were
 The error goes with their part of the share, so we first admitted a fifth, which would sell 210 MW. That left no margin: a second reader sold 18% from heaters in a fleet that had only just booted, and got 3.3%. It is now 15%. Turning heaters away too would be safe on any trace, but batteries alone offer 168 MW, and 180 must sell.
 A faster recovery after a second fall still lost pay, until [the device told a swing from a hover](droop.md#a-swing-is-no-hover). The 15% stays, for the agents of earlier releases.
 
-So some preference survives, as a *quota*. Loads take turns at two thirds of what the product admits, and go beyond that only where batteries cannot.
+So some preference survives, as a *quota*. Loads took turns at two thirds of what the product admits, and [now do so at a hundredth of the share](droop.md#more-falls-than-sheddings). They go beyond that only where batteries cannot.
 
 ## What failed
 

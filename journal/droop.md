@@ -80,7 +80,20 @@ A response may also pause twice. Those are counted apart, since they come from t
 
 So after three falls heaters stay off, and the fleet gives too much as frequency recovers ([C770](bugs/C770-switched-loads-lose-pay-under-droop.md)). We looked for a rule that keeps both the owners' limit and the pay.
 
-**None exists for a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
+**A share that batteries can carry is mended.** Heaters took turns at a tenth of every line, to even out the duty, though nothing needed them. They now do so at a hundredth, which fits in the tolerance even if all stay off.
+These are the worst errors in percent, for 800 homes whose batteries offer 348 kW, with one seed and one play each. The first figure is of four falls to 49.6 Hz, and the second of six to 49.5. Pay is lost over 3.
+
+| heaters take turns at | 200 kW | 300 kW | 330 kW | 409 kW |
+|---|---|---|---|---|
+| 10% | 6.1, 10.0 | 5.7, 11.0 | 6.4, 10.9 | 9.0, 16.9 |
+| 2% | 1.3, 3.5 | 1.4, 3.0 | 1.6, 3.3 | 9.3, 16.4 |
+| **1%** | 1.5, 2.5 | 1.0, 1.8 | 1.5, 2.4 | 9.5, 16.4 |
+| 1%, with the dip 5 s after the fleet was first armed | 1.5, 1.7 | 2.5, 4.3 | 4.2, 7.6 | 10.8, 18.3 |
+
+The other rows' dips come two minutes later. In the last, heaters still stand in for batteries that had not been heard. The 97% was owed whether or not those ever came, and a heater can be relieved only at a check-in.
+**The cost** is that batteries hold up to 9% more of the share, so a long dip drains them further. Heaters earn the same, since earnings go by offers. Tests that sell little under droop now have fewer steps on their lines.
+
+**No fix exists for a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
 Full pay needs at least 0.97 *S* at the deep end, and at most 0.03 *S* at the shallow one. Batteries can swing by only *B*, since no plan may ask one to charge. So on every fall, loads of 0.94 *S* − *B* must be shed that were on.
 They have 3 *H* of sheddings between them. So if *S* > *B* / 0.94, pay is lost once *n* > 3 *H* / (0.94 *S* − *B*). That holds whoever chooses the loads, and whatever they know.
 The 180 MW that must sell are such a share, since those homes' batteries offer 168 MW. A rule can only raise the number of falls that it takes, and these would do so:

@@ -49,7 +49,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. For a share that needs its heaters [no fix exists](droop.md#more-falls-than-sheddings), and the statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters [no fix exists](droop.md#more-falls-than-sheddings), and the statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
@@ -135,3 +135,23 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1751](bugs/B1751-confirm-is-silent-about-moves-that-wait.md) | `device confirm` was silent about moves that wait | mended | `apiserver.TestAStatementHasNoPayFactorUntilTheRosterIsConfirmed` | There is no pay factor before `device confirm`, or while moves wait |
 | [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | said | `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack` | `region_unknown`, unless the plan shows the product. It needs the later copy of the audit log |
 | [C1960](bugs/C1960-a-leases-last-millisecond-lost-its-room.md) | A plan lost its room in its lease's last millisecond | mended | `shard.TestAPlanThatIsAcknowledgedInItsLastMillisecondIsInTheCeiling` | |
+
+## The size of the books
+
+We aimed to leave `settlement` and `fleet` under the 15,650 lines that they had at 631aee1e, without their tests. **They have 16,217:** 7,878 and 8,339, where they had 7,865 and 7,781.
+`deadcode` finds no unreachable function in either, and what the redesigns replaced is deleted. They have also passed work to the new packages `band`, `sales` and `annals`, which have 2,175 lines, so the books as a whole have grown by more.
+The mends added mechanisms, such as the homes' denial of a dip and the rollout's spill, and `fleet` gained customers' tokens and the feed. We moved no more code merely to meet the figure.
+
+## The testers' scripts
+
+These play bugs on real processes, and were run at acb28086, six at a time on two busy cores. Those that gave no verdict were run again at da0d616e, three at a time.
+
+| scripts | result |
+|---|---|
+| 15 of this list's mismatches, P701 to P715 | All pass. P715 did so in the second run, once its Python packages were there |
+| 109 of 125 for earlier bugs | pass |
+| B405, C409, C411, H405, H435 and H437 | gave no verdict at first, and passed in the second run. Most had timed out |
+| B419 | found that a move by the authority was rationed as a token's. It passed once that was mended |
+| S402 and S405 | sell more than homes offer, which the API now refuses. Copies that send `Prearm-Oversell` pass |
+| B416 | waits for a region of loads to arm its whole share, and [it now arms 97 to 100%](admission.md#the-loads-margin). A copy that waits for 97% passes |
+| H412, H421, N400, N426, O411 and S404 | do not pass, as at 631aee1e. S404 shows what was ruled to be right, and the rest stop before their verdicts |

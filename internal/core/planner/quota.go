@@ -7,16 +7,16 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A product may admit loads to only a part of its share. They take turns at two thirds of that part, and fill the rest
-// only where batteries cannot. No sale needs more, but if offers fall, covering the target comes first.
+// A product may admit loads to only a part of its share. They take turns at so little that a dip is paid in full though
+// all of them stay off, and fill the rest only where batteries cannot. No sale needs more than that part, but if offers
+// fall, covering the target comes first. See journal/droop.md.
 
 // quota returns how much of the target the loads take turns at.
 func (d *decision) quota() unit.Watts {
-	part := admission.LoadsPart(d.Product)
-	if part == whole || !d.follows() {
+	if admission.LoadsPart(d.Product) == whole || !d.follows() {
 		return 2 * d.Target
 	}
-	return d.Target.Percent(part * 2 / 3)
+	return d.Target.Percent(high - Aim)
 }
 
 // withinQuota takes the share from a load that is beyond the quota, if batteries can do without it.

@@ -20,9 +20,9 @@ func heldByKind(r *region) (held [checkin.EVCharger + 1]unit.Watts) {
 	return held
 }
 
-// The batteries offer 800 W a home, the heaters 300 W, and the cars 350 W. Heaters take turns at a tenth of the line.
+// The batteries offer 800 W a home, the heaters 300 W, and the cars 350 W. Heaters take turns at a hundredth of the line.
 func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
-	for perHome, heaters := range map[unit.Watts][2]int{600: {5, 11}, 900: {10, 20}, 1300: {15, 30}} {
+	for perHome, heaters := range map[unit.Watts][2]int{600: {0, 1}, 900: {10, 20}, 1300: {15, 30}} {
 		w := newWorld(t, 1, static, 1000)
 		r, share := w.regions[0], 1000*perHome
 		w.reorder(r, func(o *directive.Assignment) { o.Share = share })

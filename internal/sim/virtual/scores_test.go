@@ -135,6 +135,13 @@ var fourFalls = scoredDip{name: "four", corners: [][2]int{
 	{5, 0}, {8, 400}, {14, 210}, {15, 210}, {18, 400}, {24, 210}, {25, 210}, {28, 400}, {34, 210}, {35, 210}, {38, 400}, {52, 0},
 }}
 
+// C770. The batteries can carry this share, so heaters hold too little of it to matter.
+func TestDroopIsPaidInFullAfterFourFallsIfBatteriesCanCarryIt(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	demandFullPay(t, fourFalls.settledDroop("devices: 800, mw: 0.3")+manyCars)
+}
+
 // C770. A share that needs its heaters cannot follow every trace with three sheddings of each: see journal/droop.md.
 // The statement gives their power. Without that, the fleet is within the tolerance throughout.
 func TestAStatementAccountsForThePayThatHeatersLoseByStayingOff(t *testing.T) {
