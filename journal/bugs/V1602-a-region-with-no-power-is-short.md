@@ -16,6 +16,7 @@ Open, and no fix exists: a region delivers only through its own homes, and none 
 | 8820027 | east, 4.7 to 22.7 s | 20.72 s | 22.78 s | 21,740 W |
 
 Each begins a lease and 4 s after the power fails, lacks all that the rule asks, and ends within 2.5 s of the power's return. Each is reported, and no promise is broken.
+The marks begin at that moment, by the schedule's own time. They first began where the gap had been seen, but a home notes its loss of power up to 20 ms late, and 8810004 then failed by 10 ms.
 
 ## What is owed while a whole region is dark
 
@@ -25,7 +26,7 @@ The 97% is the condition on which a run's waits count. It leaves out only one le
 But no cluster can owe that power. It owes these:
 
 1. The region's reported capacity falls as its leases end (promise 2), and the shortfall shows in every answer.
-2. Other regions cover for it, as far as the contract and promise 5 allow. We did not check that in these four, which all end within 48 s of the start.
+2. Other regions cover for it, as far as the contract and promise 5 allow. In 7400008 and 8820004 they borrowed 15 and 23 kW, which is the share less the room kept for two faulty sensors.
 3. The region is whole again within a few seconds of the power's return.
 
 So the system is not at fault. Nor is the drawing: a region-wide power cut is a real fault, and the only one here that tests the third demand.

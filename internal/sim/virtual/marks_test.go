@@ -45,12 +45,12 @@ func (m *mark) covers(l lapse) bool {
 // markedSchedules are the kept schedules that still fail.
 var markedSchedules = map[string]mark{
 	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000},
-	"TestHandOverSchedules/5100023": {bug: "V1602", regions: []string{"east"}, from: 23.47, to: 28.5, most: 21_741},
+	"TestHandOverSchedules/5100023": {bug: "V1602", regions: []string{"east"}, from: 23.465, to: 28.5, most: 21_741},
 	"TestHandOverSchedules/7400008": {bug: "V1602", regions: []string{"east"}, from: 22.8, to: 30, most: 22_000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
-	"TestHandOverSchedules/8810004": {bug: "V1602", regions: []string{"east"}, from: 21.55, to: 27.5, most: 21_741},
+	"TestHandOverSchedules/8810004": {bug: "V1602", regions: []string{"east"}, from: 21.538, to: 27.5, most: 21_741},
 	"TestHandOverSchedules/8820004": {bug: "V1602", regions: []string{"south"}, from: 43.41, to: 49.5, most: 31_441},
-	"TestHandOverSchedules/8820027": {bug: "V1602", regions: []string{"east"}, from: 20.71, to: 23, most: 21_741},
+	"TestHandOverSchedules/8820027": {bug: "V1602", regions: []string{"east"}, from: 20.707, to: 23, most: 21_741},
 	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
 	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000, someOrders: true},
