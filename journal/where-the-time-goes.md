@@ -106,3 +106,7 @@ The runs also show three faults, whatever the noise.
 The reports' spread put off the median report by half a second, and the median "saved" was later by as much. On these machines the processor is the link, and it stands idle meanwhile.
 The nodes' cores were 23 to 25% computing, 42 to 47% sending, under 1% on disk and 13 to 19% idle. Applying entries is a third of a node's own time.
 The next step is to time the spread, the reminders and the judging by peers one at a time, on machines. The spread is the first suspect.
+
+## With storms that pace the next
+
+The forecast from calm is gone, and a report costs less. One machine cannot say whether that helps where the processor is the link, so the same 28 machines get one question: is `busy`'s p99 shorter than at 631aee1e, and do homes send fewer packets? The two builds take turns.
