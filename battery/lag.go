@@ -43,14 +43,15 @@ func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, last, o *Order
 
 // takeReading moves the baseline on towards its goal.
 func (l *lag) takeReading(in *Input, read, goal unit.Watts) {
-	noise, waited, seconds := min((l.baseline-goal)/4, in.step()), in.Read.Sub(l.stepped), in.Read.Sub(l.readAt).Seconds()
-	// A battery starts to follow within obeyTime. If the reading is then the same, the response is as large as the step.
-	moved := max(read-l.before, l.before-read) > noise || waited >= obeyTime
+	noise, waited, seconds := min((l.baseline-goal)/16, in.step()), in.Read.Sub(l.stepped), in.Read.Sub(l.readAt).Seconds()
+	// A response may be about as large as the step, so that the command is near the old reading. If they are the very same, only time can tell.
+	command := goal + l.gives
+	moved := max(read-l.before, l.before-read) > min(noise, max(command-l.before, l.before-command)/2) || waited >= obeyTime
 	switch {
 	case waited >= followTime:
 		l.open = false
 	case !moved:
-	case read > goal+l.gives+noise: // it has not reached even its command
+	case read > command+noise: // it has not reached even its command
 		l.ramps, l.pace, l.baseline = true, max(l.pace, float64(l.read-read)/seconds), min(l.baseline, read)
 	case l.ramps: // the response has ended its ramp early, which would otherwise have gone on
 		l.baseline = min(l.baseline-unit.Watts(l.pace*seconds), read)

@@ -5,9 +5,38 @@ import (
 	"testing"
 	"time"
 
+	"prearm/battery"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
+
+// A slow battery takes only the last of its commands. Its step of 25 W and its response of 31 W nearly cancel,
+// and yet that reading shows the response. The measured week once lost it for most of a second (H2000).
+func TestAResponseAboutAsLargeAsTheStepIsSeen(t *testing.T) {
+	var m battery.Manager
+	in := battery.Input{Wishes: true, Rating: rating, Frequency: plan.Nominal}
+	in.Room[plan.Low], in.Room[plan.High] = battery.Way{Watts: rating, Energy: capacity}, battery.Way{Watts: rating, Energy: capacity}
+	in.Holdings[plan.Low] = battery.Holding{Lent: rating, Slices: fcrD(1000)}
+	gives := func(after time.Duration) unit.Watts {
+		in.Read = in.Read.Add(after)
+		m.Step(in.Read, &in)
+		e := m.Equipment(plan.Low, rating, &in)
+		return e.Baseline - e.Draw
+	}
+	for range 10 {
+		gives(time.Second)
+	}
+	in.Wish = 25
+	gives(tick)
+	in.Holdings[plan.Low].Busy, in.Holdings[plan.Low].Asked[battery.Event] = true, 31
+	if w := gives(tick); w != 0 {
+		t.Errorf("before it has moved, it is taken to give %d W", w)
+	}
+	in.Draw = 25 - 31
+	if w := gives(tick); w != 31 {
+		t.Errorf("once it has obeyed, it is taken to give %d W", w)
+	}
+}
 
 // The battery takes half a second to obey, and its wish steps against the response just before the dip.
 // It gives the same response as one that had the new wish all along, so it must report the same (H2000).

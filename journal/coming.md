@@ -45,7 +45,7 @@ The second checker could not judge a fleet that answers rises, and printed no fi
 ## The measured week
 
 A whole cluster costs about a second for each virtual minute, so the week is played in 42 pieces of four hours, each way, and every piece starts from self-consumption's charge.
-Only 16 of those 84 have been played with both faults mended. They are among those with the most time outside the normal band, and all kept every promise.
+Only 16 of those 84 were played with both faults mended, and under the old probe: [a few more](using-the-shared-battery.md#the-measured-week) have been since. They are among those with the most time outside the normal band, and all kept every promise.
 The pieces have about 38 batteries that pass the probe. One of them can hold a tenth of the share, and the checker allows for the loss of one home. The reserve's least was 95%, and 93% in an earlier run. With 1,000 homes, `shared-battery.yaml` never fell under 99.5%.
 
 ## What is left

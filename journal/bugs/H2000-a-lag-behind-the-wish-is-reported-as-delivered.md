@@ -19,6 +19,9 @@ Against a twin that is given the wishes alone, twelve such cases are between 1.4
 | Count no more than was asked for | The lag would still be paid at the full share, and a battery that overshoots would hide it |
 | Take the step back when the dip comes | The command is already on its way, so the battery would swing twice, and the report would have a third baseline |
 
+The mend then broke a piece of the measured week, `high/day2-16`: the fleet was scored on 11 W where it gave 22 W or more. A step of 25 W and a response of 31 W had landed together, and a change of 6 W passed for noise.
+Noise is now a sixteenth of the step and not a quarter, and never over half the way to the command. `TestAResponseAboutAsLargeAsTheStepIsSeen` keeps that case.
+
 Some of it stays unknown. A step the other way makes the response show late. If a response is just as large as the step, the reading does not move, and up to 1 s of it is unpaid.
 
 The tests are `TestASlowBatteryWhoseWishStepsJustBeforeADip`, `TestALagBehindTheWishIsNotReportedAsDelivered`, which reported 6,000 J for 5,000 J without the mend, and the incident `step-before-a-dip` with its planted bug.
