@@ -23,12 +23,12 @@ const (
 // Hold returns how long the home whose report is being answered is to keep its acknowledgement, given how long most peers now take to answer.
 // While there is a queue, it books the link's next free turn after the reports. So only as many homes are held as keep the queue short.
 func (p *Progress) Hold(n *Node, roundTrip time.Duration, now unit.Instant) time.Duration {
-	if p.spread <= longestWave || roundTrip < queuedRoundTrip || now > p.booked && n.lacking(p.queued) <= stillToCome*n.Homes {
+	if p.spread <= longestWave || roundTrip < queuedRoundTrip || now > p.booked && lacking(n.Homes, p.queued) <= stillToCome*n.Homes {
 		return 0
 	}
 	// They may come more slowly than the link could carry them. The last are those that first tried a lost gateway.
 	coming := min(time.Duration(float64(now.Sub(p.began))*n.Homes/float64(max(p.queued, 1))), p.spread+n.ResendDelay(0)/2)
-	reportsEnd := max(now.Add(n.timeFor(p.reportPacketsLeft(n))), p.began.Add(coming))
+	reportsEnd := max(now.Add(n.timeFor(p.reportPacketsLeft(n.Homes))), p.began.Add(coming))
 	p.booked = min(max(p.booked, reportsEnd).Add(n.timeFor(packetsPerTurn)), now.Add(longestHold))
 	return p.booked.Sub(now)
 }

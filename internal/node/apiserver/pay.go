@@ -98,6 +98,7 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	}
 	m := reckoning.Month
 	m.TimeZone = cmp.Or(s.cfg.FleetConfig().TimeZone, "UTC")
+	s.addMissedDips(ctx, &m, books.Unexplained)
 	if s.addRevenue(&m, &reckoning, continuous, in.Bare); in.Bare {
 		m.Hours = m.Hours[:0]
 	}
