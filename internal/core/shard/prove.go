@@ -1,23 +1,15 @@
 package shard
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"prearm/internal/core/proof"
 	"prearm/protocol/checkin"
 	"prearm/protocol/directory"
-	"prearm/protocol/wire"
 )
 
 // proofDelay is the least time after which a device is asked again for reports that were not proved.
 const proofDelay = 2 * time.Second
-
-// Hash returns the hash of a batch for the given shard.
-func (b Batch) Hash(id ID) proof.BatchHash {
-	sum := sha256.Sum256(b)
-	return sha256.Sum256(wire.Uint(sum[:], id))
-}
 
 // Signers returns the shard's.
 func (s *Shard) Signers() proof.Signers { return s.signers }

@@ -45,7 +45,7 @@ const (
 // surety lists the routes that need no quorum. Any other is never served from an old config.
 func (r route) surety() surety {
 	switch r.id {
-	case "get-capacity", "watch-capacity", "get-cluster", "get-metrics", "list-alarms", "get-response", "get-telemetry", "get-frequency":
+	case "get-capacity", "watch-capacity", "get-cluster", "get-metrics", "list-alarms", "get-response", "get-telemetry", "get-frequency", "get-continuous":
 		return unsure // they show an outage, so must not wait for its end
 	case "decide", "skip-entry", "read-clock", "get-openapi":
 		return unsure // they concern this node alone
