@@ -131,6 +131,7 @@ func (s *State) lend(x *Lending, c *Command) (string, *Refusal) {
 
 func (c *Config) roomsAfter(x *Lending, now Now) map[shard.ID]Room {
 	rooms, lapsed := make(map[shard.ID]Room), make(map[continuous.Lapse]bool)
+	maps.Copy(rooms, c.Rooms) // a retired region's shards keep their copies too
 	for _, m := range x.Heard {
 		for i := 0; m != nil && i < len(m.Lapses); i++ {
 			lapsed[m.Lapses[i]] = true

@@ -54,11 +54,11 @@ type cachedDevice struct {
 	// credit is the rate limiter's state: the time at which the device may send a whole burst again.
 	credit   unit.Instant
 	answered unit.Instant
-	reply    cachedReply // the reply to newest; empty if another gateway sent it
+	reply    cachedReply // the reply to newest; empty if another gateway sent it, or it is too long
 }
 
-// A cachedReply is a cached reply. It is an array that fits any reply of a shard, so the garbage
-// collector has no pointer to follow.
+// A cachedReply is a cached reply. It is an array, so the garbage collector has no pointer to follow.
+// It fits a storm's replies, but not always one with a warrant or a continuous plan.
 type cachedReply struct {
 	size uint8
 	data [63]byte
@@ -126,13 +126,15 @@ func (v *cachedDevice) land(c *request) { v.hasInFlight = v.hasInFlight && v.inF
 func (v *cachedDevice) learn(c *request, verdict shard.Verdict, body []byte, now unit.Instant) Outcome {
 	switch verdict {
 	case shard.Accepted, shard.Repeated:
-		if c.number >= v.newest && len(body) <= len(v.reply.data) {
+		if c.number >= v.newest {
 			v.newest = c.number
 			v.attempt = c.iv.Attempt()
 			v.replays = 0
 			v.digest = c.digest
 			v.unhurried = c.reporting && !checkin.Confirms(body)
-			v.reply.size = uint8(copy(v.reply.data[:], body))
+			if v.reply.size = 0; len(body) <= len(v.reply.data) { // otherwise the shard will repeat it
+				v.reply.size = uint8(copy(v.reply.data[:], body))
+			}
 			v.answered, v.lastAddr, v.lastSent = now, fingerprint(c.addr), now
 		}
 		return Answered

@@ -21,3 +21,18 @@ func TestOnlyNewOutdatedRequestsUseUpADevicesAllowance(t *testing.T) {
 		}
 	}
 }
+
+// Every renewal of a home with a continuous plan may be so long.
+func TestAReplyThatIsTooLongToKeepStillStopsReplays(t *testing.T) {
+	var v cachedDevice
+	earlier, latest := &request{number: 7}, &request{number: 8}
+	for _, c := range []*request{earlier, latest} {
+		v.learn(c, shard.Accepted, make([]byte, len(v.reply.data)+1), 0)
+	}
+	if got := v.admit(earlier, 0, 0); got != Replayed {
+		t.Errorf("a replay of the earlier request is %v", got)
+	}
+	if got := v.admit(latest, 0, 0); got != underway {
+		t.Errorf("a resend of the latest, whose reply only the shard has, is %v", got)
+	}
+}
