@@ -16,7 +16,7 @@ Those rules are also where most of the project's bugs have been. So the aim was 
 | **Its version is the number of the request that it answers** | A second counter. A device takes only the reply to its newest request, and those numbers already rise across reboots and old disks. So there is no new jump to bound, and no floor to raise after a restore |
 | **It names a product, and the device has the line** | Sending the curve. The envelope would then have had to bound slopes. A new continuous product now needs new firmware, but there are two in Europe |
 | **An envelope names one product, and only by a widening** | A set. No grid buys both, and with one product an account needs one pool. The name is in the widening's flags, which older firmware ignores. It would refuse a further field, and so lose the rest of the widening |
-| **A home offers only the room that it was told to keep** (`Coming`) | Offering all free room to both plans. One reply could then grant the same watts twice, unless the planner for dips learnt of the other plan. Growth now takes two check-ins, which a sale's notice hides |
+| **A home offers only the room that it was told to keep** (`Room`) | Offering all free room to both plans. One reply could then grant the same watts twice, unless the planner for dips learnt of the other plan. Growth now takes two check-ins, which a sale's notice hides |
 | **A storm says nothing of it** | Renewing both plans in every request. A re-arming home leaves it out unless half of its lease has gone, or it can hold less. A test compares the storm's bytes with and without |
 | **No lease is cut at a block's edge** | That would end all plans at once. Homes change as they check in, within 25 s, and the buyer allows 60 s for 63% of a step |
 | **It is sold from the cluster that answers a fall** | Half from each side's. Two clusters would have had to agree on one symmetric share |
@@ -86,3 +86,26 @@ Reading the code for offers showed a fault in the money for dips: it asked only 
 - `prearm salvage` writes forgotten tallies out, but `device resave` does not save them again.
 - A change of leader loses the traces that homes had dated by the old one, up to 25 s of them. They could be taken if the clock had not stepped.
 - The log is not in a retention export. It is deleted fourteen months after the tallies.
+
+## The cluster
+
+Package [`continuous`](../internal/core/continuous) is a shard's ledger and planner, in about 500 lines. It has the same [two sums and two clocks](lease-arithmetic.md) as the other ledger, and none of its rules for responses.
+Figures here are from its tests, in which 300 model batteries check in every 15 to 25 s.
+
+| choice | what lost, and why |
+|---|---|
+| **A plan says apart what power to keep free, and what charge to have** | One figure for both, as first designed. Charge needs 2 h 20 min of notice, so a battery would have sold less FCR-D for that long before each hour of FCR-N. Power is now kept from a minute before |
+| **A share goes by reach, and whoever checks in fills a gap** | Going by offers, which we built first. Offers follow the sale, so as it halved, the later homes' parts grew: 26 s later they held 125% of it. By reach they hold under 102% |
+| **A cut that does not yet fit under the ceiling gets only the rest of the lease** | Cutting each home to what fits. As a sale halves, the first half of the homes would lose everything, and the floor would undershoot by the acknowledgements that were on their way |
+| **A home's first request gets no plan** | Granting at once, which we built first. The first homes to be heard seemed to be the only ones, kept all their power from dips, and took the whole sale. Two minutes later some homes still had none. Arming from cold now takes a third check-in |
+| **An assignment has its account already recalled, as though every shard were silent** | A limit for the region. Two shards could each have been under it, and together over the sale, while the fleet group was away. This is the same `Move`, so there is no second rule |
+| **Accounts outlast an epoch** | Beginning each at zero. Every home would have been cut to nothing before the first loan, and could not have risen until the fleet had relearnt. A backup's accounts still divide the sale |
+| **A lapse reaches the fleet group in the takers' summaries** | Asking the witnesses. Only a node that leads a shard does that. A shard grants only under the series that the lender knows, and no waiver lengthens its plans, since a waiver does not bind the witnesses |
+| **Deadlines are rounded to 250 ms, and swept when the first is due** | A wheel. A sweep that finds nothing changes nothing, so there is no timer in the snapshot |
+| **The floor dates a plan from when it was sent** | Adding the time for which the home has held it, as the other ledger does. That is one more field in each request. It costs a silent home's floor about 20 s more, and costs nothing while homes are heard |
+
+Once a sale has settled, ten minutes of calm ask for no acknowledgement, and the floor never falls under the sale. A fifth of the homes can leave at once with the floor over 97%.
+
+**Found on the way.** A gateway keeps replies of up to 63 bytes, and learnt nothing from a longer one, not even its number. That was rare, but a continuous plan adds about 20 bytes to every renewal. It now keeps the number, and the shard repeats the reply.
+
+**What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A file with both kinds of result is two commands, after a rehearsal of each.
