@@ -1,6 +1,7 @@
 package pay
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -51,7 +52,10 @@ func Continuous(edges []unit.UTC, regions []topology.Region, sold contract.Conti
 		sort.Slice(s.sale.Sales, func(a, b int) bool { return s.sale.Sales[a].Region < s.sale.Sales[b].Region })
 		s.count(regions)
 		for i, region := range regions {
-			rate := earnings.Rate{From: s.From, To: s.To, Held: s.held[i], Payable: s.counted[i], Undecided: s.lostIn(region, logs)}
+			rate := earnings.Rate{From: s.From, To: s.To, Held: s.held[i], Payable: s.counted[i]}
+			if own := sold.In(region.Name); len(own) > 0 && s.lostIn(region, logs) { // a sale may have been forgotten too
+				rate.Undecided, s.continuous = true, cmp.Or(s.continuous, own[0].Product)
+			}
 			r.Rates[region.Name] = append(r.Rates[region.Name], rate)
 		}
 	}

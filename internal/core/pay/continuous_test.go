@@ -28,7 +28,7 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 	sold := contract.ContinuousSales{sale("a", -60, 60, "40 EUR"), sale("b", 0, 60, "20 EUR"), sale("c", 20, 40, "30 EUR")}
 	terms := contract.Contract{Shares: map[string]unit.Watts{"a": 0, "b": 0, "c": 0}, Covers: map[string]int{"b": 50, "c": 100}, Groups: map[string]string{"c": "apart"}, Cut: 2000}
 	edges := Edges(settlement.Span{From: at(0), To: at(120)}, sold)
-	logs := map[shard.ID]quarters.Log{1: {}, 2: {}, 3: {Lost: []timeline.Range{{From: at(35), To: at(36)}}}}
+	logs := map[shard.ID]quarters.Log{1: {}, 2: {}, 3: {Lost: []timeline.Range{{From: at(35), To: at(36)}, {From: at(100), To: at(101)}}}}
 	for id, log := range logs {
 		for n, from := range edges[:len(edges)-1] {
 			floor := map[shard.ID]unit.Watts{1: mw.Percent(102), 2: 2 * mw, 3: 2 * mw}[id]
@@ -48,7 +48,7 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 		return rows, all
 	}
 	rows, all := revenue(at(200))
-	if want := []string{"a nordic-fcr-n 750000 30.00 24.00 []", "b nordic-fcr-n 1125000 25.00 20.00 []", "c nordic-fcr-n 333333 10.00 8.00 [undecided]"}; !slices.Equal(rows, want) {
+	if want := []string{"a nordic-fcr-n 750000 30.00 24.00 []", "b nordic-fcr-n 1125000 25.00 20.00 []", "c nordic-fcr-n 0   [undecided unpriced]", "c nordic-fcr-n 333333 10.00 8.00 [undecided]"}; !slices.Equal(rows, want) {
 		t.Errorf("the revenue is %q", rows)
 	}
 	if rows, _ = revenue(at(120)); rows[0] != "a nordic-fcr-n 750000 30.00 24.00 [open]" {

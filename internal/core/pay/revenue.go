@@ -134,7 +134,7 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 				continue
 			}
 			sale, rate := s.sale.SaleOf(region.Region), r.Rates[region.Region][n]
-			if sale.Watts == 0 && (s.known() || rate.Held == 0) {
+			if forgotten := s.continuous != 0 && rate.Undecided; sale.Watts == 0 && (s.known() || rate.Held == 0) && !forgotten {
 				continue
 			}
 			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(r.estimated(step, i) || sale.PayAssumed, Estimated)

@@ -4,7 +4,7 @@ import { covering } from "./plot.js";
 import { ahead, dayOf, minute, timeOfDay } from "./time.js";
 
 // The frequencies at which the fleet's events begin and end, and the presets that it may sell. The watch keeps them current.
-export const envelope = { nominal_hz: 50, trigger_hz: 49.8, release_hz: 49.85, presets: ["static", "droop"] };
+export const envelope = { nominal_hz: 50, trigger_hz: 49.8, release_hz: 49.85, presets: ["static", "droop"], envelope: { continuous: "" } };
 
 // rises says that the fleet answers a rise in frequency, and not a dip.
 export const rises = () => envelope.trigger_hz > envelope.nominal_hz;

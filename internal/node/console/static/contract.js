@@ -132,7 +132,8 @@ function saleFields(contract, ofBlock) {
   const sold = regions.map((name) => productIn(contract, name));
   const label = (product) => sold.some((other) => isNamesake(product, other))
     ? `${productName(product)}, as in ${regions[sold.findIndex((other) => sameProduct(product, other))]}` : productName(product);
-  const products = new Map([...envelope.presets, ...sold].map((product) => [label(product), product]));
+  const forDips = envelope.presets.filter((name) => name !== envelope.envelope.continuous);
+  const products = new Map([...forDips, ...sold].map((product) => [label(product), product]));
   const choices = [...(ofBlock ? [["", "as it is"]] : []), ...products.keys()];
   const chosen = regions.map((name) => select({ "data-product": name, "aria-label": `The product of ${name}` }, choices, ofBlock ? "" : label(productIn(contract, name))));
   const all = select({ id: "product", onchange: () => all.value && chosen.forEach((one) => (one.value = all.value)) }, ["", ...products.keys()]);

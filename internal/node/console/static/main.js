@@ -110,7 +110,7 @@ function open(user) {
 }
 
 function updateTop({ capacity, cluster, envelope, now }, user) {
-  byID("continuous-link").hidden = !envelope.value?.continuous;
+  byID("continuous-link").hidden = !envelope.value?.envelope.continuous;
   const where = cluster.value ? `${cluster.value.name} · ${cluster.value.nodes.find((node) => node.id === cluster.value.node)?.name} · ` : "";
   byID("whereabouts").textContent = `${where}${user.name}`;
   fill(byID("clock"), timeOfDay(1000 * now), el("small", ` ${zoneName(1000 * now)}`));
