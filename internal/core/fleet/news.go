@@ -19,7 +19,7 @@ type glimpse struct {
 func (s *State) glimpse(c *Command) glimpse {
 	g, alarms := glimpse{gaps: len(s.Past)}, false
 	switch x := c.Change.(type) {
-	case nil, *Ordering, *Removal, *Receipt, *Rerouting, *Armed:
+	case nil, *Ordering, *Removal, *Receipt, *Rerouting, *Armed, *Lending:
 	case *Measure:
 		s.Meter.Track(false)
 	case *Seen:
