@@ -1,13 +1,14 @@
 // Package battery shares one battery between its owner and the reserve. It is one sum:
 //
-//	draw = the owner's wish, cut to what the plans leave + restoring charge + the responses
+//	draw = the owner's wish, cut to what the plans leave + restoring charge + the continuous line + the responses
 //
-// The owner's limits cut the result. The first two terms are the baseline, which a response is measured against.
+// The owner's limits cut the result. The first three terms are the baseline, which a response to an event is measured against.
 // Like package device, it has no clock, socket, disk or goroutine. The shell runs one [Manager] for a battery, and a
 // [device.Device] for each side that it sells:
 //
 //	after any call to a device   [HoldingOf], then [Manager.Step], and command the Order's Draw
 //	after a reading              the same, and then give [Manager.Equipment] to each device's Observe
+//	                             and, to serve a continuous product, [Manager.Continuous] to the low side's ObserveContinuous
 //
 // While an Order is not Commanded, the battery runs by itself between responses, and the shell has no use for this package.
 // Draws are watts taken from the grid, so charging is positive. See journal/shared-battery.md.
@@ -59,8 +60,9 @@ type Order struct {
 	// Commanded says that the battery is to be held at Draw. If not, only Bounds and Still are set.
 	Commanded bool
 	Draw      unit.Watts
-	// Baseline is what it would draw with no response. Restoring is the part of that which brings charge back.
-	Baseline, Restoring unit.Watts
+	// Baseline is what it would draw with no response to an event. Restoring is the part of that which brings charge back,
+	// and Line the part which follows a continuous plan.
+	Baseline, Restoring, Line unit.Watts
 	// Offset is how much more than Baseline the battery is measured to draw at rest, by the errors of its controller and its meter.
 	Offset unit.Watts
 	// Gives is each side's response, which is positive: Draw is Baseline - Gives[plan.Low] + Gives[plan.High] in a response.
@@ -77,6 +79,9 @@ type Order struct {
 	Fading [len(sides)]bool
 }
 
+// Resting returns the baseline without the continuous line. It is the part that stands still in a response.
+func (o *Order) Resting() unit.Watts { return o.Baseline - o.Line }
+
 // A Manager is one battery during one boot. The zero Manager is ready, and commands nothing until frequency is normal.
 type Manager struct {
 	order Order
@@ -87,10 +92,11 @@ type Manager struct {
 	faders    [len(sides)][len(Slices{})]fader
 	drills    [len(sides)]drill
 	lags      [len(sides)]lag
+	line      line
 
 	grid   grid
 	easing easing
-	// movedAt is when the command last moved by enough to show, and changedAt when it did at all.
+	// movedAt is when the command last moved by enough to show, and changedAt when it did at all. The line's moves do not count.
 	movedAt, changedAt unit.Instant
 	// offset follows the readings at rest, of which the last was at read.
 	offset unit.Watts
@@ -119,16 +125,20 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	}
 	m.wish = limits.cut(m.wish) // so that a baseline which a limit has cut does not come back in the response
 	resting := limits.cut(m.wish + m.restore(now, in, normal, still))
-	o.Baseline, o.Restoring = m.followed(resting), resting-m.wish
+	following := limits.cut(resting + m.followLine(now, in))
+	o.Baseline, o.Restoring = m.followed(following), resting-m.wish
+	o.Line = o.Baseline - m.followed(resting)
+	steady := m.line.note(now, following-resting, &last)
 	o.Offset = m.offset
 	m.respond(now, in, limits, &o)
-	if o.Draw = resting; o.Gives != [len(sides)]unit.Watts{} {
+	if o.Draw = following; o.Gives != [len(sides)]unit.Watts{} {
 		o.Draw = limits.cut(o.Baseline - o.Gives[plan.Low] + o.Gives[plan.High])
 	}
-	if moved := o.Draw - last.Draw; !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
+	moved := o.Draw - steady
+	if !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
 		m.movedAt = now
 	}
-	if o.Draw != last.Draw {
+	if moved != 0 {
 		m.changedAt = now
 	}
 	for _, side := range sides {
@@ -191,17 +201,9 @@ func (m *Manager) respond(now unit.Instant, in *Input, limits Bounds, o *Order) 
 	for _, side := range sides {
 		h := &in.Holdings[side]
 		left, _ := m.store(side, in)
-		var gives unit.Watts
-		for kind, s := range in.slices(side) {
-			w := h.Asked[kind] - m.faders[side][kind].step(now, s, left, h.Asked[kind])
-			if Kind(kind) == Event {
-				w = max(w, 0)
-			}
-			gives += w
-			left -= energy(s.Watts, s.Endurance)
-		}
-		o.Gives[side] = min(gives, h.Lent, max(limits.towards(side)-towards(side, o.Baseline), 0))
 		event := in.slices(side)[Event]
+		gives := h.Asked - m.faders[side][Event].step(now, event, left, h.Asked)
+		o.Gives[side] = max(min(gives, h.Lent-max(towards(side, o.Line), 0), limits.towards(side)-towards(side, o.Baseline)), 0)
 		o.Fading[side] = m.faders[side][Event].on && in.Room[side].Energy < energy(event.Watts, event.FadeUntil) // not only in a drill
 	}
 }
@@ -212,7 +214,7 @@ func (m *Manager) watchFollowing(in *Input) {
 	if in.busy() || in.Read.Sub(m.movedAt) < followTime || in.Read.Sub(m.changedAt) < obeyTime || in.Read == m.read {
 		return
 	}
-	commanded := m.order.Draw
+	commanded := m.line.recently(m.order.Draw).cut(in.Draw - m.offset)
 	tolerance := in.Rating.Percent(offsetPercent) + max(commanded, -commanded).Percent(gainPercent)
 	for _, side := range sides {
 		m.reach[side] = towards(side, in.Draw)
@@ -227,6 +229,7 @@ func (m *Manager) watchFollowing(in *Input) {
 		m.offset = missed + (m.offset-missed)*3/4 // which evens out the meter's noise
 	}
 	m.read = in.Read
+	m.line.noteOffset(m.offset, in.slices(plan.Low)[Continuous].Watts)
 }
 
 // followed returns what the battery draws under a command.

@@ -164,7 +164,7 @@ type held struct {
 func (h *held) run(d time.Duration, hz unit.Millihertz, minutesLeft float64, asked unit.Watts) (o battery.Order) {
 	h.Wishes, h.Rating, h.Frequency = true, rating, hz
 	h.Room = battery.Room{{Watts: rating, Energy: unit.Joules(3000 * 60 * minutesLeft)}, {Watts: rating, Energy: capacity}}
-	h.Holdings[plan.Low] = battery.Holding{Lent: rating, Slices: fcrD(3000), Asked: [2]unit.Watts{asked}, Busy: asked > 0}
+	h.Holdings[plan.Low] = battery.Holding{Lent: rating, Event: fcrD(3000)[battery.Event], Asked: asked, Busy: asked > 0}
 	for end := h.now.Add(d); ; h.now = h.now.Add(time.Second) {
 		if o = h.Step(h.now, &h.Input); h.now == end {
 			return o
@@ -224,9 +224,9 @@ func TestNoSumPassesALimitOrUndoesAResponse(t *testing.T) {
 			in := battery.Input{Wish: 2 * watts(-rating), Wishes: true, Rating: rating, Frequency: rapid.SampledFrom([]unit.Millihertz{49_600, 50_000, 50_000, 50_300}).Draw(t, "hz")}
 			for side := range in.Room {
 				in.Room[side] = battery.Way{Watts: watts(0), Energy: unit.Joules(watts(-1000)) * wattHour}
-				h := battery.Holding{Lent: watts(1), Slices: fcrD(watts(0)), Coming: battery.Sale{Slices: fcrD(watts(0)), Starts: now.Add(time.Duration(watts(-100)) * time.Second)}}
+				h := battery.Holding{Lent: watts(1), Event: fcrD(watts(0))[battery.Event], Coming: battery.Sale{Slices: fcrD(watts(0)), Starts: now.Add(time.Duration(watts(-100)) * time.Second)}}
 				if h.Busy = rapid.IntRange(0, 3).Draw(t, "responds") == 0; h.Busy {
-					h.Asked[battery.Event] = watts(0)
+					h.Asked = watts(0)
 				}
 				in.Holdings[side] = h
 			}
@@ -242,7 +242,7 @@ func TestABatteryWithOneWattOfRoomStandsStillInADip(t *testing.T) {
 	for _, normalFor := range []int{0, 3} {
 		in := battery.Input{Wishes: true, Rating: rating, Room: battery.Room{plan.Low: {Watts: 1, Energy: wattHour}}}
 		for side := range in.Holdings {
-			in.Holdings[side] = battery.Holding{Lent: 1, Slices: fcrD(0), Coming: battery.Sale{Slices: fcrD(0)}}
+			in.Holdings[side] = battery.Holding{Lent: 1, Event: fcrD(0)[battery.Event], Coming: battery.Sale{Slices: fcrD(0)}}
 		}
 		var m battery.Manager
 		var last battery.Order
@@ -269,7 +269,7 @@ func demandSound(t rapid.TB, in battery.Input, last, o battery.Order) {
 		if goes > way.Watts || goes > 0 && way.Energy <= 0 || o.Gives[side] > h.Lent {
 			t.Fatalf("%+v passes a limit of %+v", o, in)
 		}
-		if free := way.Watts + side.Draw(o.Baseline); o.Commanded && !o.Still && free < min(h.Slices[0].Watts, h.Lent, way.Watts) {
+		if free := way.Watts + side.Draw(o.Baseline); o.Commanded && !o.Still && free < min(h.Event.Watts, h.Lent, way.Watts) {
 			t.Fatalf("%+v takes the watts of %+v", o, in)
 		}
 	}

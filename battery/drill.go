@@ -49,7 +49,7 @@ func (m *Manager) drain(side plan.Side, s Slice, signal unit.Millihertz) float64
 // restoredBy returns the power by which the battery is bringing back a side's charge, as far as it follows its command.
 func (m *Manager) restoredBy(side plan.Side) unit.Watts {
 	back := opposite(side)
-	return max(min(towards(back, m.order.Restoring), towards(back, m.order.Baseline-m.wish)), 0)
+	return max(min(towards(back, m.order.Restoring), towards(back, m.order.Resting()-m.wish)), 0)
 }
 
 // store returns the energy and the cushion by which a side restores and fades.

@@ -18,12 +18,12 @@ func Example() {
 	}
 	sold := &in.Holdings[plan.Low]
 	sold.Lent = 5000
-	sold.Slices[battery.Event] = battery.Slice{Watts: 3000, Terms: battery.TermsOf(plan.Curve{}, 20*time.Minute)}
+	sold.Event = battery.Slice{Watts: 3000, Terms: battery.TermsOf(plan.Curve{}, 20*time.Minute)}
 
 	var manager battery.Manager
 	var now unit.Instant
 	run := func(frequency unit.Millihertz, asked unit.Watts) {
-		in.Frequency, sold.Asked[battery.Event], sold.Busy = frequency, asked, asked > 0
+		in.Frequency, sold.Asked, sold.Busy = frequency, asked, asked > 0
 		for range 5 {
 			now = now.Add(time.Second)
 			in.Draw, in.Read = manager.Step(now, &in).Draw, now

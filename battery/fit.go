@@ -30,15 +30,17 @@ func Fit(now unit.Instant, in *Input) Bounds {
 	var held, coming Bounds
 	var horizon time.Duration
 	for _, side := range sides {
-		for _, s := range in.slices(side) {
-			if s.Watts > 0 {
-				horizon = max(horizon, s.sustain()+standingSlack)
-			}
+		s := in.slices(side)
+		if s[Event].Watts > 0 {
+			horizon = max(horizon, s[Event].sustain()+standingSlack)
+		}
+		if s[Continuous].Watts > 0 {
+			horizon = max(horizon, lineHorizon)
 		}
 	}
 	for _, side := range sides {
 		held.set(side, in.leftByHeld(side, horizon))
-		coming.set(side, in.leftByComing(now, side))
+		coming.set(side, min(in.leftByComing(now, side, Event), in.leftByComing(now, side, Continuous)))
 	}
 	return coming.within(held.within(in.Room.bounds()))
 }
@@ -79,12 +81,12 @@ func (in *Input) leftByHeld(side plan.Side, horizon time.Duration) unit.Watts {
 	return max(in.roundDown(min(watts, power(in.spare(side, need), horizon))), 0)
 }
 
-// leftByComing returns how far a baseline may go one way, and yet be ready for the coming sales. If that is negative, the
+// leftByComing returns how far a baseline may go one way, and yet be ready for the coming sales of a kind. If that is negative, the
 // battery must go the other way to arrive in time. It is made to do so by no more than the sale's own watts, and
 // what clears the energy that no sale can use. That is as much for a small part of a sale as for a large one.
-func (in *Input) leftByComing(now unit.Instant, side plan.Side) unit.Watts {
-	need, left := in.coming(now, side)
-	otherNeed, otherLeft := in.coming(now, opposite(side))
+func (in *Input) leftByComing(now unit.Instant, side plan.Side, kind Kind) unit.Watts {
+	need, left := in.coming(now, side, kind)
+	otherNeed, otherLeft := in.coming(now, opposite(side), kind)
 	if need.Watts == 0 && otherNeed.Watts == 0 {
 		return device.OffLimits
 	}
@@ -100,21 +102,28 @@ func (in *Input) leftByComing(now unit.Instant, side plan.Side) unit.Watts {
 	}
 	fastest, way := need.Watts, in.Room[side]
 	if left > 0 || way.Energy < in.Cushion {
-		fastest = min(fastest+power(in.Cushion+way.ExtraEnergy, clearingTime), in.Holdings[side].Lent)
+		fastest = min(fastest+power(in.Cushion+way.ExtraEnergy, clearingTime), in.lent(side))
 	}
 	return min(most, max(in.roundDown(power(in.spare(side, need), max(left, shortestCatchUp))), -fastest))
 }
 
-// coming returns the need of a side's coming sale, and the time that is left to meet it.
-func (in *Input) coming(now unit.Instant, side plan.Side) (Need, time.Duration) {
-	h := &in.Holdings[side]
-	return h.Coming.Slices.within(h.Lent).Need(), max(h.Coming.Starts.Sub(now)-readyLead, 0)
+// coming returns the need of a side's coming sale of a kind, with what will lie beside it, and the time that is left to meet it.
+func (in *Input) coming(now unit.Instant, side plan.Side, kind Kind) (Need, time.Duration) {
+	h, c := &in.Holdings[side], in.continuous()
+	sale := h.Coming
+	if sale.Slices = sale.Slices.within(h.Lent); kind == Continuous {
+		sale = c.sale(now, in.slices(side)[Event], sale.Slices[Event])
+	} else if sale.Slices[Event].Watts > 0 && sale.Starts.Sub(now) > readyLead {
+		sale.Slices[Continuous] = c.least(c.Watts)
+	}
+	return sale.Slices.within(in.lent(side)).Need(), max(sale.Starts.Sub(now)-readyLead, 0)
 }
 
 // Spare returns the energy that the slices and the coming sale leave to the owner on a side.
 func (in *Input) Spare(side plan.Side) unit.Joules {
-	coming, _ := in.coming(0, side)
-	return max(min(in.spare(side, in.slices(side).Need()), in.spare(side, coming)), 0)
+	event, _ := in.coming(in.Read, side, Event)
+	continuous, _ := in.coming(in.Read, side, Continuous)
+	return max(min(in.spare(side, in.slices(side).Need()), in.spare(side, event), in.spare(side, continuous)), 0)
 }
 
 // spare returns the energy that a need leaves to the owner on its side.
@@ -128,7 +137,12 @@ func (in *Input) spare(side plan.Side, need Need) unit.Joules {
 
 // slices returns what is held on a side, as far as the owner lends it (promise 7).
 func (in *Input) slices(side plan.Side) Slices {
-	return in.Holdings[side].Slices.within(in.Holdings[side].Lent)
+	h, c := &in.Holdings[side], in.continuous()
+	s := Slices{Event: h.Event}.within(h.Lent)
+	if c.Watts > 0 {
+		s[Continuous] = c.slice(min(c.Watts, in.lentBesideEvents()))
+	}
+	return s
 }
 
 // cutWish returns the wish within the bounds. It stays at the last if they have only widened by a step, since a bound that rests on a meter wavers.

@@ -16,7 +16,7 @@ func TestAResponseAboutAsLargeAsTheStepIsSeen(t *testing.T) {
 	var m battery.Manager
 	in := battery.Input{Wishes: true, Rating: rating, Frequency: plan.Nominal}
 	in.Room[plan.Low], in.Room[plan.High] = battery.Way{Watts: rating, Energy: capacity}, battery.Way{Watts: rating, Energy: capacity}
-	in.Holdings[plan.Low] = battery.Holding{Lent: rating, Slices: fcrD(1000)}
+	in.Holdings[plan.Low] = battery.Holding{Lent: rating, Event: fcrD(1000)[battery.Event]}
 	gives := func(after time.Duration) unit.Watts {
 		in.Read = in.Read.Add(after)
 		m.Step(in.Read, &in)
@@ -28,7 +28,7 @@ func TestAResponseAboutAsLargeAsTheStepIsSeen(t *testing.T) {
 	}
 	in.Wish = 25
 	gives(tick)
-	in.Holdings[plan.Low].Busy, in.Holdings[plan.Low].Asked[battery.Event] = true, 31
+	in.Holdings[plan.Low].Busy, in.Holdings[plan.Low].Asked = true, 31
 	if w := gives(tick); w != 0 {
 		t.Errorf("before it has moved, it is taken to give %d W", w)
 	}

@@ -16,14 +16,14 @@ import (
 // the baseline stands still it cannot, and so only what it leaves is offered (promise 2).
 func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device.Equipment {
 	o, h, way := &m.order, &in.Holdings[side], in.Room[side]
-	terms, baseline := h.Slices[Event].Terms, towards(side, o.Baseline)
-	most := in.Room.bounds().towards(side)
-	if m.stopped[side] {
-		most = min(most, m.reach[side])
+	terms, baseline, resting := h.Event.Terms, towards(side, o.Baseline), towards(side, o.Resting())
+	most := m.most(side, in)
+	if in.reserved().Watts > 0 {
+		most = min(most, resting+h.Lent)
 	}
-	stays := min(baseline, 0) // the part of the baseline that would not give way
+	stays := min(resting, 0) // the part of the baseline that would not give way
 	if o.Still || m.stopped[side] {
-		stays = baseline
+		stays = resting
 	}
 	draw := towards(side, in.Draw-o.Offset) + o.Gives[opposite(side)]
 	e := device.Equipment{
@@ -31,8 +31,7 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 		RunningOut: o.Fading[side] || way.Energy < energy(max(draw, 0), device.RunningOutHorizon),
 	}
 	e.Restoring = m.restoredBy(side)
-	beside := h.Slices[Continuous]
-	watts, left := in.sellable(side, most-max(stays, 0))-beside.Watts, way.Energy-energy(beside.Watts, beside.Endurance)
+	watts, left := in.sellable(side, most-max(stays, 0)), in.leftForEvent(side, stays)
 	lasting := func(sustain time.Duration) unit.Watts {
 		offer := min(watts, power(left-energy(max(stays, 0), sustain), sustain+terms.FadeBelow))
 		if o.Fading[side] {
@@ -50,26 +49,39 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 	return e
 }
 
+// most returns how far the battery can go one way now, by its limits and by what it was seen to do.
+func (m *Manager) most(side plan.Side, in *Input) unit.Watts {
+	most := in.Room.bounds().towards(side)
+	if m.stopped[side] {
+		most = min(most, m.reach[side])
+	}
+	return most
+}
+
 // reach returns what the battery could offer for a sustain time, however its owner had left it, if it had a sale's notice.
 // One that lends both ways keeps half of its store for each.
 func (in *Input) reach(side plan.Side, sustain time.Duration) unit.Watts {
 	way, back := in.Room[side], in.Room[opposite(side)]
-	store := way.Energy + back.Energy
+	beside := in.reserved()
+	store := way.Energy + back.Energy - 2*energy(beside.Watts, beside.Endurance)
 	if in.Holdings[opposite(side)].Lent > 0 {
 		store /= 2
 	}
 	fetched := energy(back.Watts+back.ExtraWatts, plan.Notice(sustain)-readyLead-readyRamp)
-	beside, endurance := in.Holdings[side].Slices[Continuous], TermsOf(plan.Curve{}, sustain).Endurance
-	left := min(store, fetched) - in.Cushion - energy(beside.Watts, beside.Endurance)
-	return max(min(in.sellable(side, way.Watts)-beside.Watts, power(left, endurance)), 0)
+	left := min(store, fetched) - in.Cushion
+	return max(min(in.sellable(side, way.Watts), power(left, TermsOf(plan.Curve{}, sustain).Endurance)), 0)
 }
 
-// sellable returns how much of some free power can be sold. A battery that lends both ways
+// sellable returns how much of some free power can be sold for events, beside the room that is kept for a continuous plan. A battery that lends both ways
 // leaves each side the power that the other restores its charge by.
 func (in *Input) sellable(side plan.Side, free unit.Watts) unit.Watts {
-	firm := in.Room[side].Watts
+	beside := in.reserved()
+	firm := in.Room[side].Watts - beside.Watts - beside.Watts.Percent(beside.KeptPercent)
 	if other := &in.Holdings[opposite(side)]; other.Lent > 0 {
-		firm = firm * 100 / unit.Watts(100+other.Slices[Event].KeptPercent)
+		firm = firm * 100 / unit.Watts(100+other.Event.KeptPercent)
 	}
-	return min(firm, free)
+	if beside.Watts > 0 {
+		free = min(free, in.Holdings[side].Lent)
+	}
+	return min(firm, free-beside.Watts)
 }

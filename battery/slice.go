@@ -92,10 +92,12 @@ type Sale struct {
 // A Holding is what a battery has sold on one side. Its watts are positive on either.
 type Holding struct {
 	// Lent is the most that the owner lends on this side. It is zero if no fleet has that side, or the owner has opted out.
-	Lent   unit.Watts
-	Slices Slices
-	// Asked is what each slice's curve asks for now. An event's may be a fallback's, which has no slice.
-	Asked [len(Slices{})]unit.Watts
+	Lent unit.Watts
+	// Event is its slice for events. Asked is what that curve asks for now, or a fallback's, which has no slice.
+	Event Slice
+	Asked unit.Watts
+	// Continuous is only ever the low side's, and gives a slice on both.
+	Continuous Symmetric
 	// Busy says that an event's response is running, or may still show in the draw.
 	Busy bool
 	// Drill is the signal of a test of restoring and fading, in the side's mirror, or zero if none is being played.
@@ -114,8 +116,8 @@ func HoldingOf(d *device.Device, lent unit.Watts, now unit.Instant) Holding {
 		curve = running
 	}
 	_, sustain := d.Terms()
-	h := Holding{Lent: lent, Busy: !d.Resumed(now)}
-	h.Slices[Event], h.Asked[Event] = Slice{curve.Watts, TermsOf(curve, sustain)}, d.Setpoint()
+	h := Holding{Lent: lent, Busy: !d.Resumed(now), Continuous: symmetricOf(d, now)}
+	h.Event, h.Asked = Slice{curve.Watts, TermsOf(curve, sustain)}, d.Setpoint()
 	if d.TestsStore() {
 		h.Drill = d.Frequency()
 	}

@@ -119,7 +119,7 @@ func (f *fleet) step(now time.Duration, sold, coming unit.Watts, in time.Duratio
 		h := &f.homes[i]
 		if h.Advance(history.Time(now)); h.Managed() {
 			held := battery.Holding{Lent: h.Lent(), Coming: battery.Sale{Starts: unit.Instant(now + in)}}
-			held.Slices[battery.Event] = battery.Slice{Watts: h.offer * min(sold.Percent(102), offered) / offered, Terms: terms}
+			held.Event = battery.Slice{Watts: h.offer * min(sold.Percent(102), offered) / offered, Terms: terms}
 			held.Coming.Slices[battery.Event] = battery.Slice{Watts: h.reach * min(coming.Percent(110), reach) / reach, Terms: terms}
 			h.Share(history.Time(now), unit.Instant(now), held, plan.Nominal)
 		}

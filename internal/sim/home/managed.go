@@ -34,6 +34,8 @@ type steward struct {
 	inverter actuator
 	// responds is true from the command of a response until the inverter has obeyed its end.
 	responds bool
+	// continuous says that its owner lets it serve a continuous product.
+	continuous bool
 }
 
 // manage draws whether a measured home's battery is managed. It has its own dice, so that it changes nothing else in a home.
@@ -45,7 +47,7 @@ func (h *Home) manage(fleet scenario.Fleet, seed uint64) {
 	var d dice
 	d.Seed(seed, 0x77697368)
 	if x := d.between(0, 1); x < m.Spot+m.SelfConsumption {
-		h.steward = &steward{cells: h.cells(), midnight: h.at.Add(-fleet.StartOfDay())}
+		h.steward = &steward{cells: h.cells(), midnight: h.at.Add(-fleet.StartOfDay()), continuous: m.Continuous}
 		if x < m.Spot {
 			h.steward.optimiser = &optimiser{prices: m}
 		}
@@ -83,7 +85,7 @@ func (h *Home) Share(now history.Time, clock unit.Instant, held sharing.Holding,
 	if s.order = s.manager.Step(clock, in); !s.order.Commanded {
 		return
 	}
-	s.inverter.resting.asked = s.baseline()
+	s.inverter.resting.asked, s.inverter.line.asked = s.baseline(), s.order.Line
 	if asked := s.side.Draw(s.order.Draw); asked != s.inverter.asked {
 		if h.FullWithin > 0 && !s.responds && s.order.Gives[s.side] > 0 {
 			s.inverter.moving = false // its probe saw it take a command that came straight after another

@@ -215,6 +215,7 @@ func (l *lane) deliver(f flight) {
 	}
 
 	before, _ := s.device.Plan()
+	continuous, _ := s.device.ContinuousLease()
 	s.device.Receive(s.clock(l.now), int(f.gateway), &l.reply)
 	s.device.Avoid(result.Avoid)
 	if result.Redirected {
@@ -226,6 +227,11 @@ func (l *lane) deliver(f flight) {
 		if s.home.Managed() {
 			l.advance(s) // its owner's wish gives way before the plan is acknowledged
 		}
+	}
+	if version, _ := s.device.ContinuousLease(); version != continuous && s.liar == nil {
+		l.advance(s)
+	} else if s.home.ServesContinuous() && s.liar == nil {
+		l.noteContinuous(s)
 	}
 	l.serve(s)
 }

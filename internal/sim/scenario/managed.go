@@ -12,6 +12,8 @@ type Managed struct {
 	SelfConsumption float64 `yaml:"self_consumption"`
 	// Prices are those of a megawatt-hour in each hour from the midnight before the start, in whole days. They repeat.
 	Prices []float64 `yaml:"prices,omitempty,flow"`
+	// Continuous says that their owners let them serve a continuous product too.
+	Continuous bool `yaml:"continuous,omitempty"`
 }
 
 // madeUpPrices are a day's, with a peak in the morning and one in the evening that is worth exporting for.

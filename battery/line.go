@@ -1,0 +1,69 @@
+package battery
+
+import (
+	"time"
+
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+const (
+	// A line's command follows a change of under linePercent of its share only once in linePeriod.
+	// Otherwise each reading of frequency would be a write to the inverter.
+	linePercent = 10
+	linePeriod  = time.Second
+)
+
+// A line is the term of the sum that follows a continuous plan.
+type line struct {
+	// asked is what was last taken from the plan, at taken, for that share.
+	asked, share unit.Watts
+	taken        unit.Instant
+	// wanted is the draw that this comes to, after fading. draw is what the limits left of it.
+	wanted, draw unit.Watts
+	// spans have the least and the most of draw in the followTime that began at since, and in the one before.
+	spans [2]Bounds
+	since unit.Instant
+	// offset is the battery's, as it was when the line last asked for next to nothing. At any other time,
+	// a shortfall in following the line would pass for an offset.
+	offset unit.Watts
+}
+
+// followLine returns the draw that the continuous plan adds: what its line asks for, less what has faded.
+func (m *Manager) followLine(now unit.Instant, in *Input) unit.Watts {
+	l, share := &m.line, in.slices(plan.Low)[Continuous].Watts
+	asked := min(max(in.continuous().Asked, -share), share)
+	urgent := share != l.share || max(asked-l.asked, l.asked-asked) >= share.Percent(linePercent) || max(asked, -asked) == share
+	var draw unit.Watts
+	for _, side := range sides {
+		s, w := in.slices(side), max(towards(side, -asked), 0)
+		left, _ := m.store(side, in)
+		draw += towards(side, w-m.faders[side][Continuous].step(now, s[Continuous], left-energy(s[Event].Watts, s[Event].Endurance), w))
+	}
+	if urgent && (asked != l.asked || share != l.share) || now.Sub(l.taken) >= linePeriod {
+		l.asked, l.share, l.wanted, l.taken = asked, share, draw, now
+	}
+	return l.wanted
+}
+
+// note takes the line's part of a new command. It returns what the last order's would have been with that.
+func (l *line) note(now unit.Instant, draw unit.Watts, last *Order) unit.Watts {
+	steady := last.Draw - l.draw + draw
+	if now.Sub(l.since) >= followTime {
+		l.spans, l.since = [2]Bounds{{l.draw, l.draw}, l.spans[0]}, now
+	}
+	l.draw, l.spans[0] = draw, Bounds{min(l.spans[0].Least, draw), max(l.spans[0].Most, draw)}
+	return steady
+}
+
+// recently returns the commands that the battery may still be obeying, if only the line has moved them.
+func (l *line) recently(command unit.Watts) Bounds {
+	rest := command - l.draw
+	return Bounds{rest + min(l.spans[0].Least, l.spans[1].Least), rest + max(l.spans[0].Most, l.spans[1].Most)}
+}
+
+func (l *line) noteOffset(offset, share unit.Watts) {
+	if b := l.recently(l.draw); max(-b.Least, b.Most) <= share.Percent(linePercent) {
+		l.offset = offset
+	}
+}
