@@ -15,6 +15,7 @@ import (
 type incoming struct {
 	address
 	appendRequest
+	omitted []byte // as in [outgoing]
 
 	rep      *Replica // nil if it was refused
 	reply    appendReply
@@ -32,6 +33,10 @@ func (h *Host) takeAppend(ctx context.Context, peer NodeID, in *incoming) {
 		return
 	}
 	in.rep = rep
+	if !rep.previews.complete(in.entries, in.omitted) {
+		in.reply.outcome = postponed
+		return
+	}
 	select {
 	case rep.following <- struct{}{}:
 		in.reply = rep.follow(in.from, in.appendRequest)

@@ -39,7 +39,8 @@ type outgoing struct {
 	seat int
 	// Its entries are let go once they are in a call, or a node that catches up its peers would hold them twice.
 	appendRequest
-	empty bool
+	omitted []byte // names the preview that its last entry lacks, if any
+	empty   bool
 }
 
 // lineTo returns nil if the node is stopping.
@@ -67,9 +68,11 @@ func (rep *Replica) sendAppend(seat int, q appendRequest) {
 	if l == nil {
 		return
 	}
+	o := outgoing{rep: rep, lead: lead, seat: seat, appendRequest: q, empty: len(q.entries) == 0}
+	o.entries, o.omitted = rep.previews.shorten(q.entries, peer)
 	l.mu.Lock()
 	if len(l.queue) < maxQueuedAppends {
-		l.queue = append(l.queue, outgoing{rep, lead, seat, q, len(q.entries) == 0})
+		l.queue = append(l.queue, o)
 	}
 	l.mu.Unlock()
 	f := &lead.followers[seat]
@@ -124,7 +127,7 @@ func (l *line) begin() func() {
 
 func (l *line) call(number uint64, request []byte, batch []outgoing) {
 	for _, o := range batch {
-		request = o.append(o.rep.addressOf(o.seat).append(request))
+		request = wire.Bytes(o.append(o.rep.addressOf(o.seat).append(request)), o.omitted)
 	}
 	l.mu.Lock()
 	for i := range batch {
@@ -160,7 +163,7 @@ func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (r
 	r.Flags(&follows)
 	var batch []incoming
 	for r.More() {
-		batch = append(batch, incoming{address: readAddress(&r), appendRequest: readAppendRequest(&r)})
+		batch = append(batch, incoming{address: readAddress(&r), appendRequest: readAppendRequest(&r), omitted: r.Bytes()})
 	}
 	if err := r.End(); err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ func (rep *Replica) beginRefill(seat int) {
 		answer, _ := rep.refill(lead, seat) // a failure reads as a refusal, and a roll call leads to another try
 		rep.drive(func(node raftNode) {
 			lead.followers[seat].refilling = false
-			rep.takeReply(node, outgoing{rep, lead, seat, appendRequest{term: lead.term}, true}, answer)
+			rep.takeReply(node, outgoing{rep: rep, lead: lead, seat: seat, appendRequest: appendRequest{term: lead.term}, empty: true}, answer)
 			if lead.ctx.Err() == nil {
 				node.ReportSnapshot(raftID(seat), raft.SnapshotFailure) // which is ignored if the answer has caught it up
 			}

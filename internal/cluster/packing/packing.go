@@ -39,14 +39,31 @@ func Pack(plain []byte) []byte {
 func Unpack(message []byte) ([]byte, error) { return UnpackInto(new([]byte), message) }
 
 // UnpackInto is Unpack with a reusable buffer. The result points into scratch or message.
-func UnpackInto(scratch *[]byte, message []byte) ([]byte, error) {
-	if len(message) == 0 || message[0] != packed {
+func UnpackInto(scratch *[]byte, message []byte) (_ []byte, err error) {
+	switch {
+	case !isPacked(message):
 		return message, nil
+	case bytes.HasPrefix(message, []byte(joined)):
+		return unpackJoined(scratch, message)
+	}
+	*scratch, err = appendPlain((*scratch)[:0], message)
+	return *scratch, err
+}
+
+func isPacked(message []byte) bool { return len(message) > 0 && message[0] == packed }
+
+// appendPlain appends what [Pack] was given.
+func appendPlain(b, message []byte) ([]byte, error) {
+	if !isPacked(message) {
+		return append(b, message...), nil
 	}
 	size, err := s2.DecodedLen(message[1:])
-	if err != nil || size > mesh.MaxBody {
+	if err != nil || size > mesh.MaxBody-len(b) {
 		return nil, wire.ErrMalformed
 	}
-	*scratch = slices.Grow((*scratch)[:0], size)
-	return s2.Decode((*scratch)[:size], message[1:])
+	b = slices.Grow(b, size)[:len(b)+size]
+	if _, err := s2.Decode(b[len(b)-size:], message[1:]); err != nil {
+		return nil, err
+	}
+	return b, nil
 }

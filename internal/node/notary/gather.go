@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/api/topology"
+	"prearm/internal/cluster/packing"
 	"prearm/internal/core/proof"
 	"prearm/internal/core/shard"
 	"prearm/protocol/wire"
@@ -29,6 +30,8 @@ type Case struct {
 	CheckIns  shard.Batch
 	Directory []byte
 	Vouchers  []proof.Voucher
+	// Packed, unless nil, is CheckIns as the other nodes that gave Vouchers were sent them.
+	Packed packing.Part
 }
 
 // Prove makes the case for a batch, for as long as this node leads its shard. It reuses the batch's memory.
@@ -48,7 +51,7 @@ func (n *Notary) Prove(ctx context.Context, id shard.ID, sent shard.Batch, leadi
 			return Case{}, err
 		}
 	}
-	c.CheckIns, c.Vouchers = append(sent[:0], g.docket.batch...), g.tally.Counted
+	c.CheckIns, c.Vouchers, c.Packed = append(sent[:0], g.docket.batch...), g.tally.Counted, g.packed
 	return c, nil
 }
 
@@ -57,6 +60,7 @@ type gathering struct {
 	*Notary
 	id      shard.ID
 	docket  *docket
+	packed  packing.Part // the docket's batch
 	leading func() bool
 	tally   proof.Tally
 
@@ -71,7 +75,7 @@ type gathering struct {
 func (g *gathering) gather(ctx context.Context) error {
 	asking, stop := context.WithTimeout(ctx, gatheringTime+g.slack())
 	defer stop()
-	g.seats = g.otherSeats(g.id)
+	g.seats, g.packed = g.otherSeats(g.id), packing.NewPart(g.docket.batch)
 	g.answers = make(chan proof.Voucher, 2*len(g.seats))
 	g.askNext(asking)
 

@@ -12,6 +12,7 @@ import (
 
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
+	"prearm/internal/cluster/packing"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
@@ -42,6 +43,8 @@ type Config struct {
 	Topology func() topology.Topology
 	// Read runs a function on this node's replica of a shard.
 	Read func(context.Context, shard.ID, func(*shard.Shard)) error
+	// Shown is given a batch that this node vouches for, packed as the end of the shard's next entry will be.
+	Shown func(shard.ID, packing.Part)
 	// Busy reports whether a storm is under way or near.
 	Busy func() bool
 	// Slow reports whether a node is passed over for its slowness.

@@ -31,11 +31,11 @@ func (g *gathering) question(seat topology.NodeID) []byte {
 		}
 		place = c.place + 1
 	}
-	return packing.Pack(b)
+	return g.packed.Pack(b, d.batch)
 }
 
-func (n *Notary) serveVouch(ctx context.Context, _ topology.NodeID, question []byte) ([]byte, error) {
-	question, err := packing.Unpack(question)
+func (n *Notary) serveVouch(ctx context.Context, _ topology.NodeID, packed []byte) ([]byte, error) {
+	question, err := packing.Unpack(packed)
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +48,9 @@ func (n *Notary) serveVouch(ctx context.Context, _ topology.NodeID, question []b
 	genuine, err := n.check(ctx, id, d)
 	if err != nil {
 		return nil, err
+	}
+	if part := packing.PartOf(packed); part != nil {
+		n.cfg.Shown(id, part)
 	}
 	return proof.AppendVoucher(nil, n.vouch(d.batch.Hash(id), genuine)), nil
 }

@@ -16,6 +16,7 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/packing"
 	"prearm/internal/core/annals"
 	"prearm/internal/core/deposit"
 	"prearm/internal/core/directive"
@@ -87,7 +88,8 @@ func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.notary = notary.New(notary.Config{
-		Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip, Slow: cfg.Host.Slow, RoundTrip: cfg.Host.RoundTrip,
+		Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Shown: k.keepPreview,
+		Busy: k.InDip, Slow: cfg.Host.Slow, RoundTrip: cfg.Host.RoundTrip,
 	})
 	k.tasks.Go(func() { k.notary.Pair(k.ctx) })
 	k.rounds.transits = make(map[topology.NodeID]transit)
@@ -173,6 +175,12 @@ func (s *Server) readSeat(ctx context.Context, id shard.ID, f func(*shard.Shard)
 		return multiraft.ErrNotLeader
 	}
 	return p.read(ctx, f)
+}
+
+func (s *Server) keepPreview(id shard.ID, end packing.Part) {
+	if p := s.proposer(id); p != nil {
+		p.group.KeepPreview(end)
+	}
 }
 
 func (s *Server) held() []*proposer {
