@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"prearm/internal/sys/rawtcp"
 )
 
 // ListenTCP listens on the real network.
@@ -18,13 +20,20 @@ func ListenTCP(addr string) (net.Listener, error) {
 	if errors.Is(err, syscall.EADDRINUSE) {
 		err = fmt.Errorf("%w; stop what uses that port, or choose another", err)
 	}
-	return listener, err
+	if err != nil {
+		return nil, err
+	}
+	return rawtcp.Listener{Listener: listener}, nil
 }
 
 // DialTCP dials on the real network.
 func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{Control: tune}
-	return dialer.DialContext(ctx, "tcp", addr)
+	c, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return rawtcp.Wrap(c), nil
 }
 
 // tune sets the options of a connection between nodes. If the kernel refuses one, we are only slower.

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -10,9 +11,10 @@ import (
 
 // Now reads CLOCK_BOOTTIME. The runtime's clock stops during suspend, which
 // would stretch a lease. This costs a system call, so read it once a batch.
+// The call is raw, for the reason that package rawtcp gives.
 func (System) Now() unit.Instant {
 	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0); err != 0 {
 		panic("clock: CLOCK_BOOTTIME: " + err.Error())
 	}
 	return unit.Instant(t.Nano())
