@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cpu
+
+// RelaxTimers does nothing.
+func RelaxTimers() {}
