@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,21 @@ func TestInALargeClusterACallStillFailsWithinASecondOfACut(t *testing.T) {
 			t.Error("an idle peer has not noticed")
 		}
 	})
+}
+
+// This is in real time, since a detour that fails takes no virtual time. A slow machine can only make it pass.
+func TestADeadPeerIsNotHeardWhenADetourToItFails(t *testing.T) {
+	c := meshtest.NewCluster(t, 3)
+	for c.Mesh(1).Lag(3).Answers < 3 { // by then node 3 has said that it reaches node 2
+		time.Sleep(time.Millisecond)
+	}
+	c.Kill(2)
+	for c.Mesh(1).Lag(2).Heard {
+		runtime.Gosched()
+	}
+	for end := time.Now().Add(200 * time.Millisecond); time.Now().Before(end); runtime.Gosched() {
+		if c.Mesh(1).Lag(2).Heard {
+			t.Fatal("it was heard again")
+		}
+	}
 }
