@@ -248,6 +248,13 @@ func appendNumber(b []byte, n Number) []byte {
 	return wire.Uint(wire.Uint(b, uint32(n>>32)), uint32(n))
 }
 
+// NumberOf returns the number of the request in body, without checking the rest.
+func NumberOf(body []byte) Number {
+	r := wire.NewReader(body)
+	r.Uint()
+	return readNumber(&r)
+}
+
 func readNumber(r *wire.Reader) Number {
 	return NewNumber(uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(math.MaxUint32)))
 }

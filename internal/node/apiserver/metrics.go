@@ -107,6 +107,7 @@ func (m metricWriter) traffic(s *Server) {
 	stats := s.cfg.Shards.Stats()
 	m.counter("shard_entries_total", "Log entries committed by the shards that this node led.", stats.Entries)
 	m.counter("shard_checkins_total", "Check-ins in those entries.", stats.CheckIns)
+	m.counter("shard_copies_total", "Resent check-ins that were answered, and left out of those entries.", stats.Copies)
 	const full = "Calls that found a queue full."
 	m.counter("unsigned_reports_total", "Requests whose reports were dropped, since no enrolled device had signed them.", stats.Proofs.Forged)
 	m.counter("signature_checks_total", "Devices' signatures that were checked, since their requests had no good tag.", stats.Proofs.Signatures)

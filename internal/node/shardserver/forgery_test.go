@@ -218,16 +218,16 @@ func TestNoTwoSeatsKeepATrueReportFromBeingSaved(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t)
-			h := c.enroll(1)[0]
+			homes := c.enroll(2)
 			for n := range uint16(2) {
 				c.nodes[c.afterLeader(n+1)-1].cfg.Mesh.Handle("shard/vouch", answer)
 			}
 			began := time.Now()
-			if replies := c.send(h.report()); replies[0].Saved != 1 || time.Since(began) > time.Second/2 {
+			if replies := c.send(homes[0].report()); replies[0].Saved != 1 || time.Since(began) > time.Second/2 {
 				t.Errorf("with two %s seats, the reply is %+v after %v", name, replies[0], time.Since(began))
 			}
 			began = time.Now()
-			if c.send(h.report()); time.Since(began) > 100*time.Millisecond {
+			if c.send(homes[1].report()); time.Since(began) > 100*time.Millisecond {
 				t.Errorf("the %s seats held up the next entry too, for %v", name, time.Since(began))
 			}
 		})

@@ -61,7 +61,7 @@ type Server struct {
 	witnessing witnessing
 	notary     *notary.Notary
 
-	entries, checkIns, turnedAway atomic.Uint64
+	entries, checkIns, copies, turnedAway atomic.Uint64
 
 	rounds                   rounds
 	checkInCall, summaryCall *fanout.Method
@@ -78,6 +78,7 @@ type Server struct {
 type Stats struct {
 	Entries  uint64 // committed
 	CheckIns uint64 // in those entries
+	Copies   uint64 // answered with those entries, but left out of them
 	// TurnedAway counts calls that found a shard's queue full.
 	TurnedAway uint64
 	Proofs     notary.Stats
@@ -162,7 +163,7 @@ func (s *Server) Close() {
 
 // Stats returns the counts so far.
 func (s *Server) Stats() Stats {
-	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load(), Proofs: s.notary.Stats()}
+	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), Copies: s.copies.Load(), TurnedAway: s.turnedAway.Load(), Proofs: s.notary.Stats()}
 }
 
 // Pairing is [notary.Notary.Pairing].
