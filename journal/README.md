@@ -6,7 +6,7 @@ Besides [the glossary's words](../docs/glossary.md), older sections use a gatewa
 
 | | |
 |---|---|
-| The job | [the number](main-job.md), [what the fixes cost it](what-the-fixes-cost.md), [making the storm fast](storm.md), [its beat](storm-beat.md), [resends](resends.md), [the newest first](newest-first.md), [their first timer](resend-timer.md), [gateways](gateways.md), [overload](overload.md), [a slow network](packet-rate.md), [uneven machines](uneven-machines.md), [a node that is slow in storms](slow-in-storms.md), [passing over a slow node](slow-nodes.md), [where the time goes](where-the-time-goes.md), [between nodes](between-nodes.md), [acknowledgements first](acknowledgements-first.md), [behind the gateway](cost-behind-the-gateway.md), [the cost of calm](calm.md), [renewals](renewals.md), [the benchmarks' runs](benchmark-runs.md), [earlier benchmarks](earlier-benchmarks.md), [proving reports](proof-of-reports.md), [endorsing replies](endorsements.md), [one call a node](calls-by-node.md), [pacing a storm](storm-pacing.md), [where a storm's time goes](storm-costs.md), [what a flat profile had left](a-flat-profile.md), [cheaper followers](cheaper-followers.md), [what leaders carry](leaders-load.md), [a killed gateway](killed-gateway.md), [a lost site](lost-site.md), [full links](congestion.md), [pair keys](pair-keys.md), [the disk](packed-reports.md), [a node's memory](node-memory.md), [snapshots that stream](streamed-snapshots.md), [a million homes on separate machines](busy-on-machines.md), [reminders and turns](reminders.md), [pacing by what storms take](closed-loop.md) |
+| The job | [the number](main-job.md), [what the fixes cost it](what-the-fixes-cost.md), [making the storm fast](storm.md), [its beat](storm-beat.md), [resends](resends.md), [the newest first](newest-first.md), [their first timer](resend-timer.md), [gateways](gateways.md), [overload](overload.md), [a slow network](packet-rate.md), [uneven machines](uneven-machines.md), [a node that is slow in storms](slow-in-storms.md), [passing over a slow node](slow-nodes.md), [where the time goes](where-the-time-goes.md), [between nodes](between-nodes.md), [acknowledgements first](acknowledgements-first.md), [behind the gateway](cost-behind-the-gateway.md), [the cost of calm](calm.md), [renewals](renewals.md), [the benchmarks' runs](benchmark-runs.md), [earlier benchmarks](earlier-benchmarks.md), [proving reports](proof-of-reports.md), [endorsing replies](endorsements.md), [one call a node](calls-by-node.md), [pacing a storm](storm-pacing.md), [where a storm's time goes](storm-costs.md), [what a flat profile had left](a-flat-profile.md), [copies](copies.md), [previews](previews.md), [wake-ups](fewer-wake-ups.md), [cheaper followers](cheaper-followers.md), [what leaders carry](leaders-load.md), [a killed gateway](killed-gateway.md), [a lost site](lost-site.md), [full links](congestion.md), [pair keys](pair-keys.md), [the disk](packed-reports.md), [a node's memory](node-memory.md), [snapshots that stream](streamed-snapshots.md), [a million homes on separate machines](busy-on-machines.md), [reminders and turns](reminders.md), [pacing by what storms take](closed-loop.md) |
 | The reserve | [lease arithmetic](lease-arithmetic.md), [the planner](planner.md), [loans](loans.md), [the hand-over](hand-over.md), [long events](long-events.md), [fresh power](fresh-power.md), [restoring load](restoring.md), [the fallback](fallback.md), [droop](droop.md), [changing the contract](contract-changes.md), [what a shard believes](belief.md), [products share only watts](products-share-watts.md), [a change is held before it is recorded](held-before-recorded.md), [loads that vary](varying-loads.md), [thrift](thrift.md), [a slower return](slower-return.md), [leased shares](share-leases.md), [after a restore](after-a-restore.md) |
 | Replication | [the engine](replication-engine.md), [the census](census.md), [notes](notes.md), [failover](failover.md), [slow disks](slow-disks.md), [seats](seats.md), [zones](zones.md), [history on disk](history-on-disk.md), [cluster time](cluster-time.md), [backup](backup.md), [upgrades](upgrades.md), [bad entries](bad-entries.md), [state hashes](state-hashes.md), [disasters](disasters.md), [one log a node](one-log.md), [the fleet group's commands](fleet-commands.md), [the size of the cores](size-of-the-cores.md), [orders](orders.md), [pledges](pledges.md), [leaders](leaders.md), [detours](detours.md), [cheap nodes](cheap-nodes.md), [answering after a restart](answering-after-a-restart.md), [incremental backups](incremental-backups.md), [forgotten revocations](forgotten-revocations.md), [what a restore forgets](forgotten-time.md), [the annals](annals.md), [addresses](addresses.md), [splitting the shard](splitting-the-shard.md) |
 | Growing | [splits and regions](growth.md), [moving homes](moves.md) |

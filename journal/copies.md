@@ -55,7 +55,7 @@ So small a fleet is told to resend within a few tenths of a second, and packets 
 
 ## Why 40 µs is still missed
 
-A home's four packets cost the kernel 13 µs, and [five applies](cheaper-followers.md) about 16. Each request that a home resends costs the kernel and a gateway about 10 µs more, whatever the leader does. Those three come to 37 before any cipher, proof or log.
+A home's four packets cost the kernel 13 µs, and [five applies](cheaper-followers.md) about 16. Each request that a home resends costs the kernel and a gateway about 10 µs more, whatever the leader does. By arithmetic those come to 37, before any cipher, proof or log.
 About 20 µs come after the first 5 s: the followers' applies, and the snapshots and stubs that follow a storm, which were 5 µs in one profile.
 
 | tried | |

@@ -105,7 +105,8 @@ The runs also show three faults, whatever the noise.
 
 The reports' spread put off the median report by half a second, and the median "saved" was later by as much. On these machines the processor is the link, and it stands idle meanwhile.
 The nodes' cores were 23 to 25% computing, 42 to 47% sending, under 1% on disk and 13 to 19% idle. Applying entries is a third of a node's own time.
-The next step is to time the spread, the reminders and the judging by peers one at a time, on machines. The spread is the first suspect.
+We suspected the spread, and that was a wrong guess. One later pair of runs switched these features from storm to storm, so that all met the same machines. The mean p99 was 10.5 s with everything, 10.2 s without the reports' spread, and 10.6 s without reminders.
+So neither matters there. Fewer packets and less work should: [copies](copies.md) now stay out of the log, and a batch goes [once](previews.md) to the seat that vouches. Those have not run on separate machines.
 
 ## With storms that pace the next
 
