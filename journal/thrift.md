@@ -87,3 +87,15 @@ V805's fleet, over 16 seeds, lacked 517 kJ in 134 s before, and now 137 kJ in 49
 
 - *Batteries give way only as far as the promise allows.* V1192's fleet gained nothing, and one of V805's then stayed short for 36 s.
 - *A wasteful load waits while recalled batteries could fill half of the gap.* Of V1192's 72 seeds, 8 failed in place of 5. V805's 16 lacked 71 kJ in place of 137. We could not tell that from chance.
+
+## Leaving from just above the promise
+
+`TestHarshSchedules/7400005` then failed under order 3. A dip had caught cars at a fifth to a half of their ratings, and their responses held the north at 92%, some 600 W above the promise.
+
+- **Two causes are fixed.** A load left at once if the floor was beyond the promise, though that was only until some batteries had acknowledged. And a heater left before a more wasteful car, though that broke the promise. Both now wait.
+  V1192's 72 fleets gained nothing that we could measure: 7 fail, and lack 195 kJ.
+- **The rest is forced, unless the region is to stay at 92%.** The promise is 128,440 W. Beside 17.4 kW of headroom the ceiling holds plans of 129,600 W. No room is free until a load has gone, and the most wasteful car draws 1,410 W.
+  That leaves 128,190 W at best, for one round trip. The north is at 97% a second later. So the schedule still fails under that order, by 1.3 kW for 0.2 s. In another course a second car left in that time, which was not forced, and the breach was 4.0 kW.
+
+`TestStaircaseSchedules/emptying/4` failed under order 1 for another cause. A region's [division](../internal/core/fleet/parts.go) went on while its new shard had two steps unfilled, and a home then left.
+A division now waits until batteries have filled its last step, as it did only in a change of product. It does not wait for loads, which may never fit.

@@ -152,14 +152,20 @@ func (p Parts) shed(due Parts, shards []shard.Summary, share unit.Watts) {
 	}
 }
 
-// awaitsTakers reports whether a region that is changing its product has yet to fill what the last steps freed.
+// awaitsTakers reports whether a region has yet to fill what the last steps freed. Outside a change of product only batteries
+// are waited for, since loads may never fit a gap.
 func awaitsTakers(shards []shard.Summary, share unit.Watts) bool {
-	var lacking, leftovers unit.Watts
+	turning := slices.ContainsFunc(shards, func(s shard.Summary) bool { return s.Leftovers > 0 })
+	var lacking unit.Watts
 	for i := range shards {
 		s := &shards[i]
-		lacking, leftovers = lacking+max(0, min(s.Assignment.Share-s.Lent, s.Offered)-s.Planned), leftovers+s.Leftovers
+		fillable := s.Offered
+		if !turning {
+			fillable -= s.OfferedSwitched
+		}
+		lacking += max(0, min(s.Assignment.Share-s.Lent, fillable)-s.Planned)
 	}
-	return leftovers > 0 && lacking > share.Percent(1)
+	return lacking > share.Percent(1)
 }
 
 // unfillable returns how much of its budget a shard could not fill even with its absent homes. Those may have arrived since

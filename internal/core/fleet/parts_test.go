@@ -121,3 +121,22 @@ func TestNoRegionIsDividedWhileShardsRelearn(t *testing.T) {
 		t.Errorf("shard 2 has %d W", g.Config.Assignment(2).Share)
 	}
 }
+
+// Each step that nobody has filled is 2% of the region's reserve.
+func TestADivisionWaitsUntilBatteriesHaveFilledItsLastStep(t *testing.T) {
+	for name, c := range map[string]struct{ loads, least, most unit.Watts }{
+		"batteries": {0, 100_001, 108_000}, "loads that may never fit": {900_000, 150_000, 200_000},
+	} {
+		g := founded(t)
+		g.amend(soldApart(contract.Static, 200_000, contract.Static, 40_000))
+		g.stepWithout()
+		g.divideBy(func(s *shard.Summary) {
+			if s.Offered, s.Planned = 120_000, min(s.Assignment.Share, 100_000); s.Shard == 2 {
+				s.Offered, s.OfferedSwitched = 900_000, c.loads
+			}
+		})
+		if got := g.Config.Assignment(2).Share; got < c.least || got > c.most {
+			t.Errorf("with %s, a shard that plans for 100 kW is given %d W", name, got)
+		}
+	}
+}

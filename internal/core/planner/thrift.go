@@ -47,17 +47,21 @@ func (d *decision) leavesRoom() bool {
 func (d *decision) keepsShardShort() bool { return d.mark(low) < d.Target && d.wasteful() }
 
 // mustMakeWay reports whether such a load is to go now. Nobody can take its share before its room is free, so it goes
-// first, unless earlier leavers have yet to be replaced. Where that could break the promise of 97%, it waits for even a
-// small gap to close. A large load then also lets more wasteful ones go first, since each leaves the shard less short.
+// first, unless earlier leavers have yet to be replaced. Where that could leave the shard beyond the promise of 97%, it waits for even a
+// small gap to close. If the promise still holds, a load that is large or would break it also lets more wasteful ones go first,
+// since each leaves the shard less short.
 func (d *decision) mustMakeWay() bool {
 	floor := d.others.Floor.Total + d.keep.Watts
 	switch {
 	case !d.keepsShardShort(), floor < d.mark(whole-contract.TolerancePercent):
 		return false
-	case !d.risksPromise():
+	case d.others.Floor.Total+d.Largest >= d.Target:
 		return true
+	case d.isClosing(d.mark(low) - floor):
+		return false
 	default:
-		return !d.isClosing(d.mark(low)-floor) && (!d.isLarge(d.keep.Watts) || !d.others.PlansMoreWasteful(d.a))
+		harms := d.isLarge(d.keep.Watts) || d.others.Floor.Total+d.Largest < d.Target.Percent(whole-contract.TolerancePercent)
+		return !d.risksPromise() || !harms || !d.others.PlansMoreWasteful(d.a)
 	}
 }
 
