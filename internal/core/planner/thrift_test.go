@@ -51,3 +51,35 @@ func TestWastefulLoadsMakeWayWhileFrequencyRestsLow(t *testing.T) {
 		}
 	}
 }
+
+// V805. The ceiling is full at about 91 kW, and the promise is 89,640 W. Without the heater it would be broken, and without a car it would not.
+func TestASmallLoadLeavesAfterMoreWastefulOnesIfItWouldBreakThePromise(t *testing.T) {
+	var l ledger.Ledger
+	l.Now.Fast, l.Now.Slow = unit.Instant(time.Second), unit.Instant(time.Second)
+	l.Allow(contract.Terms{Product: contract.Static, Lease: time.Minute, Sustain: time.Hour})
+	decide := func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
+		c, recall := Decide(a, others, Budget{Product: contract.Static, Target: 100_000, Limit: 100_000, Largest: 7360}, 0, 0)
+		return plan.Plan{Version: a.Sent.Version + 1, Curve: c, Lease: time.Minute, Sustain: time.Hour}, recall
+	}
+	checkIn := func(i int, offer, rating unit.Watts) unit.Watts {
+		for _, decide := range []ledger.Decider{decide, nil} {
+			sent := l.Account(i).Sent
+			l.CheckIn(i, &checkin.Request{AckOnly: decide == nil, Offer: offer, Version: sent.Version, Curve: sent.Curve, Left: sent.Lease / 2}, rating, decide)
+		}
+		return l.Account(i).Held.Curve.Watts
+	}
+	l.Open(checkin.WaterHeater, 0)
+	checkIn(0, 2000, 3680)
+	for i := 1; i < 50; i++ {
+		if i < 3 {
+			l.Open(checkin.EVCharger, 0)
+			checkIn(i, 1400, 7360)
+		} else {
+			l.Open(checkin.Battery, 0)
+			checkIn(i, 3000, 3000)
+		}
+	}
+	if heater, car := checkIn(0, 2000, 3680), checkIn(1, 1400, 7360); heater == 0 || car > 0 {
+		t.Errorf("the heater keeps %d W and the car %d W, and %d W are armed", heater, car, l.Floor.Total)
+	}
+}
