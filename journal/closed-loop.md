@@ -18,9 +18,9 @@ Other tenants take 0 to 50% of it, drawn afresh for each second. A *weak* machin
 |---|---|---|---|
 | p99 wait, s | 9.6 to 10.7 | 7.3 to 11.8 | 8.9 to 11.1 |
 | packets that a home sends | 2.8 to 3.3 | 2.4 to 2.5 | 3.3 to 3.6 |
-| | a spread of 12 s; a node passed over by turns | both | copies; a node passed over by turns |
+| also seen | a spread of 12 s; a node passed over by turns | both | copies; a node passed over by turns |
 
-The second has twice the homes. We kept the third, and 0.6 is fitted to the machines' copies, not measured. It has more of them than the machines had, so it may overstate the gain.
+The second has twice the homes, and like the third covers a sound cluster and one with a weak machine. We kept the third, and 0.6 is fitted to the machines' copies, not measured. It has more of them than the machines had, so it may overstate the gain.
 
 **What it showed.** A rate that is too low costs a spread of 12 s, and one that is too high costs copies. Those were mostly of *acknowledgements*: their timer could not pass the reports', though they wait until the storm's end.
 Each copy takes the processor that it waits for. Our wrong guess was that the slowest node's queue set the p99, and that moving its work would gain most.
@@ -79,17 +79,28 @@ A timer of 70% of what is left, and one that ignores how long the reply itself t
 
 ## The result
 
-These are the seeds 4 to 6, which nothing was tuned on, and the code as it stands. The last three rows have two seeds. Every run kept every promise, and no lease lapsed.
+These are two storms of each of the seeds 4 to 6, and the code as it stands. The starved machine and the lost site have two seeds. No setting was fitted to them, though we looked at them while mending the faults above.
+Every run kept every promise, and no lease lapsed. The runs end 16 s after the second release, by when a few homes had sometimes not finished.
 
 | | p99 wait, s: before | after | "saved": before; after | packets sent: before; after |
 |---|---|---|---|---|
-| all sound | 9.1 to 9.6 | 7.6 to 8.9 | 5.7 to 6.9; 5.7 to 6.6 | 3.3 to 3.5; 2.4 to 2.8 |
-| one weak | 10.0 to 11.2 | 8.3 to 9.3 | 6.4 to 8.1; 6.5 to 7.9 | 3.2 to 3.8; 2.5 to 2.9 |
-| one dead | 9.9 to 11.0 | 8.5 to 9.4 | 7.0 to 8.8; 6.8 to 7.7 | 3.2 to 3.5; 2.5 to 2.9 |
-| one starved | not run | 8.7 to 9.9 | 6.7 to 7.4 | 2.5 to 2.8 |
-| a site lost at the peak; the next storm | 13.0, 10.8; 10.4, 11.6 | 11.1, **11.9**; 9.6, **12.1** | 6.8 to 8.1; 7.5 to 8.3 | 4.2 to 4.6, 3.4 to 3.6; 3.7 to 4.0, 2.8 to 2.9 |
+| all sound | 9.1 to 9.6 | 7.4 to 9.2 | 5.7 to 6.9; 5.4 to 6.5 | 3.3 to 3.5; 2.4 to 2.8 |
+| one weak | 10.0 to 11.2 | 8.7 to 9.5 | 6.4 to 8.1; 6.4 to 7.4 | 3.2 to 3.8; 2.4 to 2.7 |
+| one dead | 9.9 to 11.0 | 8.4 to 9.5 | 7.0 to 8.8; 6.7 to 7.7 | 3.2 to 3.5; 2.4 to 2.8 |
+| one starved | not run | 8.1 to 9.3 | 6.5 to 7.1 | 2.4 to 2.8 |
+| a site lost at the peak | 13.0, 10.8 | **13.2**, 10.0 | 7.9 to 8.1; 6.7 to 8.2 | 4.2 to 4.6; 3.7 to 4.7 |
+| the next storm | 10.4, 11.6 | 10.3, 9.5 | 6.8 to 7.5; 7.3 to 7.6 | 3.4 to 3.6; 2.6 to 3.0 |
 
-With a site lost there are fewer copies, but no gain in time that we can show. That storm outlasts the longest wait that a home takes.
+The storm in which a site is lost gains nothing. Here it is also the first, so nothing has been learnt for it.
+
+**On real processes behind links** there is no gain either, since nodes measure those truly. This is `busy-dead-node` with a fifth of its homes and rate, in ten regions, on three cores. Old and new took turns, twice each.
+
+| | p99 wait of two storms, s | to "saved" | packets sent |
+|---|---|---|---|
+| before | 8.3, 8.4; 10.4, 8.1 | 7.1 to 9.6 | 2.4 to 2.6 |
+| after | 8.4, 8.1; 8.3, 8.2 | 7.0 to 7.6 | 2.4 to 2.5 |
+
+That still misses 7.5 s. Those links are [busy for some 7 s](reminders.md#the-problem) with what homes and nodes must send, so it needs fewer packets, and not better timers. `storm-field` and `storm-kill` were not timed.
 
 ## A steady verdict on a processor
 
