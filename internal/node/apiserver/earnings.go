@@ -74,7 +74,7 @@ func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.Dev
 			continue
 		}
 		p.asked = append(p.asked, region.Name)
-		for _, id := range region.Founded() {
+		for _, id := range region.Shards {
 			answer := new(earnings.Offers)
 			p.offers[id] = answer
 			asking.Go(func() (err error) {
