@@ -355,3 +355,19 @@ func TestEarningsAreAPlainSumOverMovesRestoresExclusionsAndPrices(t *testing.T) 
 		})
 	}
 }
+
+func TestHomesInAShardThatCameOfASplitEarnAsMuchAsOlderOnes(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.homes("north", 12)
+		w.awaitSplit(2)
+		homes := w.homes("north", 13)[11:]
+		w.live(homes, lease)
+		from := time.Now().Add(lease)
+		must(w.Book(w.ctx, []api.Result{{From: from, To: from.Add(2 * lease), Region: "north", Share: share, Price: "90000 EUR"}}))
+		w.live(homes, 4*lease)
+		got, day := w.earned(thisMonth(), homes), " north "+from.UTC().Format(time.DateOnly)+" EUR"
+		if homes[0].ID.Shard() == homes[1].ID.Shard() || got["north-11"+day] == 0 || got["north-12"+day] < got["north-11"+day]*9/10 {
+			w.Errorf("the homes earned %v", got)
+		}
+	}, pilot)
+}
