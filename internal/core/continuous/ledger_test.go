@@ -397,7 +397,9 @@ func TestTheSumsHoldWhateverBecomesOfPackets(t *testing.T) {
 			if err := from.End(); err != nil || restored.totals != s.totals || !slices.Equal(restored.homes, s.homes) || restored.account != s.account {
 				t.Fatalf("seed %d: a snapshot gives %+v for %+v (%v)", seed, restored.totals, s.totals, err)
 			}
-			s.Ledger = restored
+			if s.Ledger = restored; s.Grant(0, s.batteries[0].asked).Product != 0 {
+				t.Fatalf("seed %d: a plan is granted with no entry to date it", seed)
+			}
 		}
 	}
 }

@@ -155,7 +155,7 @@ func (l *Ledger) toKeep(old, reach, wanted unit.Watts) unit.Watts {
 
 // Grant returns what goes in the reply to a home's newest request. A request that is sent again gets the same plan (promise 3).
 func (l *Ledger) Grant(position int, request checkin.Number) checkin.ContinuousGrant {
-	if position >= len(l.homes) {
+	if position >= len(l.homes) || l.setting.Assignment == nil { // a leader may answer a resend straight after it has read a snapshot
 		return checkin.ContinuousGrant{}
 	}
 	h, terms := &l.homes[position], l.setting.Assignment.Continuous

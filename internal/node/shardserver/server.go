@@ -16,6 +16,7 @@ import (
 	"prearm/internal/cluster/fanout"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/multiraft"
+	"prearm/internal/cluster/packing"
 	"prearm/internal/core/annals"
 	"prearm/internal/core/deposit"
 	"prearm/internal/core/directive"
@@ -60,7 +61,7 @@ type Server struct {
 	witnessing witnessing
 	notary     *notary.Notary
 
-	entries, checkIns, turnedAway atomic.Uint64
+	entries, checkIns, copies, turnedAway atomic.Uint64
 
 	rounds                   rounds
 	checkInCall, summaryCall *fanout.Method
@@ -77,6 +78,7 @@ type Server struct {
 type Stats struct {
 	Entries  uint64 // committed
 	CheckIns uint64 // in those entries
+	Copies   uint64 // answered with those entries, but left out of them
 	// TurnedAway counts calls that found a shard's queue full.
 	TurnedAway uint64
 	Proofs     notary.Stats
@@ -87,7 +89,8 @@ func New(cfg Config) *Server {
 	k := &Server{cfg: cfg, proposers: map[shard.ID]*proposer{}, news: news{heard: map[shard.ID]*bulletin{}}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.notary = notary.New(notary.Config{
-		Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Busy: k.InDip, Slow: cfg.Host.Slow, RoundTrip: cfg.Host.RoundTrip,
+		Keys: cfg.Keys, Mesh: cfg.Mesh, Clock: cfg.Clock, Topology: cfg.Topology, Read: k.readSeat, Shown: k.keepPreview,
+		Busy: k.InDip, Slow: cfg.Host.Slow, RoundTrip: cfg.Host.RoundTrip,
 	})
 	k.tasks.Go(func() { k.notary.Pair(k.ctx) })
 	k.rounds.transits = make(map[topology.NodeID]transit)
@@ -160,7 +163,7 @@ func (s *Server) Close() {
 
 // Stats returns the counts so far.
 func (s *Server) Stats() Stats {
-	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), TurnedAway: s.turnedAway.Load(), Proofs: s.notary.Stats()}
+	return Stats{Entries: s.entries.Load(), CheckIns: s.checkIns.Load(), Copies: s.copies.Load(), TurnedAway: s.turnedAway.Load(), Proofs: s.notary.Stats()}
 }
 
 // Pairing is [notary.Notary.Pairing].
@@ -173,6 +176,12 @@ func (s *Server) readSeat(ctx context.Context, id shard.ID, f func(*shard.Shard)
 		return multiraft.ErrNotLeader
 	}
 	return p.read(ctx, f)
+}
+
+func (s *Server) keepPreview(id shard.ID, end packing.Part) {
+	if p := s.proposer(id); p != nil {
+		p.group.KeepPreview(end)
+	}
 }
 
 func (s *Server) held() []*proposer {
