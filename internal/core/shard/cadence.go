@@ -1,54 +1,19 @@
 package shard
 
 import (
-	"math/rand/v2"
 	"time"
 
+	"prearm/internal/core/cadence"
 	"prearm/internal/core/handover"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/moves"
 	"prearm/internal/core/planner"
-	"prearm/protocol/checkin"
 )
 
 // This file decides when each device is to check in next.
 
-// A draw is two pseudo-random fractions, in 65,536ths. It is seeded by the request, so every replica
-// draws the same.
-type draw struct {
-	interval, phase uint16
-}
-
-func newDraw(id checkin.DeviceID, number checkin.Number) draw {
-	bits := rand.NewPCG(uint64(id), uint64(number)).Uint64()
-	return draw{interval: uint16(bits), phase: uint16(bits >> 16)}
-}
-
-func between(least, most time.Duration, fraction uint16) time.Duration {
-	return (least + (most-least)*time.Duration(fraction)>>16).Truncate(time.Millisecond)
-}
-
-// usual returns the time from one check-in to the next in calm: 75% to 125% of the period.
-func (d draw) usual(period time.Duration) time.Duration {
-	return between(period*3/4, period*5/4, d.interval)
-}
-
-// intervalAfterCrowd returns the time to the next check-in for a device that came with many others: a random part
-// of a usual interval, plus a tenth of the period for the crowd to clear. The crowd then does not
-// return together, and there is no long pause in which no device could fill a gap.
-func (d draw) intervalAfterCrowd(period time.Duration) time.Duration {
-	return (period/10 + d.usual(period) - d.leaseCut(period)).Truncate(time.Millisecond)
-}
-
-// leaseCut returns the part of the interval that intervalAfterCrowd skips, by which the lease is shortened too.
-// Otherwise, if the region were then cut off, all of its leases would end in one second, too fast for
-// others to take over.
-func (d draw) leaseCut(period time.Duration) time.Duration {
-	return between(0, d.usual(period), d.phase)
-}
-
 // scheduleNext decides when the device is to be heard from again.
-func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool) {
+func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d cadence.Draw, crowded bool) {
 	period := s.assignment.Period(s.log.Now)
 	c.confirm = a.Sent.Curve != a.Held.Curve || a.Sent.Sustain > a.Held.Sustain || a.MissedPlan() || s.ledger.SureFor(a) < 2*period ||
 		c.travel.Presence() == moves.Leaving && c.fallbacks.sent < c.fallbacks.held
@@ -74,14 +39,14 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d draw, crowded bool
 	}
 	switch {
 	case a.Recalled && s.keepsEarlier(a.Sent.Curve): // those that wait to leave must not come back together
-		c.next = between(leastPeriod, min(recallDelay, period*5/4), d.interval)
+		c.next = cadence.Between(leastPeriod, min(recallDelay, period*5/4), d.Interval)
 	case a.Recalled:
 		soon := min(recallDelay, period*3/4)
-		c.next = between(soon, soon*5/4, d.interval)
+		c.next = cadence.Between(soon, soon*5/4, d.Interval)
 	case crowded || !a.Sure():
-		c.next = d.intervalAfterCrowd(period)
+		c.next = d.AfterCrowd(period)
 	default:
-		c.next = d.usual(period)
+		c.next = d.Usual(period)
 	}
 	if a.Holding.Watts > 0 && !a.Frozen && s.loans.borrowed().outstanding > 0 {
 		c.next = min(c.next, s.untilRestored(a)) // a lender may want its share then

@@ -23,7 +23,7 @@ func TestLeavingOutCopiesChangesNoAnswerAndNoState(t *testing.T) {
 	}
 	reporting := with(func(q *checkin.Request) { q.Reports = []checkin.Report{report} })
 	inParts := with(func(q *checkin.Request) { q.Part = part })
-	tallying := with(func(q *checkin.Request) { q.Tallies = []checkin.Tally{{Number: 1}} })
+	tallying := with(func(q *checkin.Request) { q.Tallies = []checkin.Tally{{Number: 1, Length: time.Minute}} })
 	for name, c := range map[string]struct {
 		first, second checkin.Request
 		unproved      bool
