@@ -93,6 +93,7 @@ type Manager struct {
 	drills    [len(sides)]drill
 	lags      [len(sides)]lag
 	line      line
+	lineDrill lineDrill
 
 	grid   grid
 	easing easing
@@ -118,7 +119,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 		*m = Manager{order: Order{Bounds: o.Bounds, Still: still && in.Wishes}, grid: m.grid}
 		return m.order
 	}
-	normal = m.runDrills(now, in, normal)
+	normal = m.runLineDrill(now, in, m.runDrills(now, in, normal))
 	limits := in.Room.bounds()
 	if last.Commanded {
 		m.watchFollowing(in)
@@ -184,8 +185,14 @@ func (in *Input) busy() bool { return in.Holdings[plan.Low].Busy || in.Holdings[
 func (m *Manager) restore(now unit.Instant, in *Input, normal, still bool) (draw unit.Watts) {
 	for _, side := range sides {
 		back := opposite(side)
+		slices := in.slices(side)
 		left, cushion := m.store(side, in)
-		w := -in.roundDown(-m.restorers[side].step(now, in.slices(side), left, cushion, normal))
+		if m.drills[side].on { // a drill is of one product
+			slices[Continuous] = Slice{}
+		} else if m.lineDrill.on {
+			slices[Event], left, cushion = Slice{}, m.lineStore(side, in), 0
+		}
+		w := -in.roundDown(-m.restorers[side].step(now, slices, left, cushion, normal))
 		free := in.Room[back].most() - in.slices(back).Need().Watts - towards(back, m.wish)
 		if still {
 			w = min(w, m.restoring[side])
@@ -218,7 +225,9 @@ func (m *Manager) watchFollowing(in *Input) {
 	tolerance := in.Rating.Percent(offsetPercent) + max(commanded, -commanded).Percent(gainPercent)
 	for _, side := range sides {
 		m.reach[side] = towards(side, in.Draw)
-		m.stopped[side] = towards(side, commanded)-m.reach[side] > tolerance
+		if m.stopped[side] = towards(side, commanded)-m.reach[side] > tolerance; m.stopped[side] && towards(side, commanded) > 0 {
+			m.line.stalls[side] = stall{m.reach[side], in.Read.Add(stallLasts)}
+		}
 	}
 	switch missed := in.Draw - commanded; {
 	case m.stopped != [len(sides)]bool{}:

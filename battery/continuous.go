@@ -25,11 +25,13 @@ type Symmetric struct {
 	// Coming is the share for which it should have the charge when a sale Starts, which may be past.
 	Coming unit.Watts
 	Starts unit.Instant
+	// Drill is the signal of a test of its restoring and fading, or zero if none is being played.
+	Drill unit.Millihertz
 }
 
 func symmetricOf(d *device.Device, now unit.Instant) Symmetric {
 	p := d.Continuous(now)
-	return Symmetric{d.ContinuousProduct(), p.Watts, p.Reserved(), d.ContinuousSetpoint(now), p.Coming, now.Add(p.In)}
+	return Symmetric{d.ContinuousProduct(), p.Watts, p.Reserved(), d.ContinuousSetpoint(now), p.Coming, now.Add(p.In), d.LineDrill()}
 }
 
 func (c *Symmetric) slice(w unit.Watts) Slice {
@@ -44,19 +46,18 @@ func (c *Symmetric) least(w unit.Watts) Slice {
 	return s
 }
 
-// sale returns what to get ready for, on top of the larger of two slices for events. Once a battery follows the line, only
-// restoring brings its charge back. To keep it ready would take back each response as it was given.
-func (c *Symmetric) sale(now unit.Instant, held, coming Slice) Sale {
+// sale returns what to get ready for, on top of the larger of two slices for events. The share that it already follows needs only
+// its least: to keep that full would take back each response as it was given.
+func (c *Symmetric) sale(held, coming Slice) Sale {
+	if c.Coming <= c.Watts {
+		return Sale{}
+	}
 	if energy(coming.Watts, coming.Endurance) > energy(held.Watts, held.Endurance) {
 		held = coming
 	}
-	switch {
-	case c.Coming > 0 && c.Watts == 0:
-		return Sale{Slices{held, c.slice(c.Coming)}, c.Starts}
-	case c.Coming > c.Watts && c.Starts > now:
-		return Sale{Slices{held, c.least(c.Coming)}, c.Starts}
-	}
-	return Sale{}
+	s := c.slice(c.Coming)
+	s.Endurance -= (s.Endurance - s.RestoreBelow) / time.Duration(c.Coming) * time.Duration(c.Watts)
+	return Sale{Slices{held, s}, c.Starts}
 }
 
 func (in *Input) continuous() *Symmetric { return &in.Holdings[plan.Low].Continuous }
@@ -112,15 +113,19 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 		Draw: in.Draw - m.line.offset, Baseline: o.Resting() - o.Gives[plan.Low] + o.Gives[plan.High],
 		Offer: in.lentBesideEvents(), Reach: in.Holdings[plan.Low].Lent,
 	}
+	if m.lineDrill.on { // the operators judge the line and its restoring as one
+		r.Baseline -= o.Restoring
+	}
 	withKept := func(w unit.Watts) unit.Watts { return (w + 1) * 100 / unit.Watts(100+unitSlice.KeptPercent) }
 	store := in.Room[plan.Low].Energy + in.Room[plan.High].Energy - 2*in.Cushion
 	r.Reach = min(r.Reach, power(store/2, unitSlice.Endurance))
 	for _, side := range sides {
 		way, s, other := in.Room[side], in.slices(side), in.slices(opposite(side))[Event]
 		beneath := energy(s[Event].Watts, s[Event].Endurance)
-		free := min(way.Watts, m.most(side, in))
+		most := min(m.most(side, in), m.line.stalls[side].most(in.Read))
+		free := min(way.Watts, most)
 		if o.Still || m.stopped[side] {
-			free = min(free, m.most(side, in)-towards(side, m.wish))
+			free = min(free, most-towards(side, m.wish))
 		}
 		lasting := max(s[Continuous].Watts, power(way.Energy-beneath, unitSlice.RestoreBelow))
 		if way.Energy-beneath < energy(s[Continuous].Watts, m.fadesBelow(side, unitSlice.Terms)) {

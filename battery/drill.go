@@ -59,3 +59,42 @@ func (m *Manager) store(side plan.Side, in *Input) (left, cushion unit.Joules) {
 	}
 	return in.Room[side].Energy, in.Cushion
 }
+
+// A lineDrill is the same test of a continuous slice. Each side begins at the threshold of restoring, so a signal may go either way.
+type lineDrill struct {
+	on bool
+	// given is how long the slice's full power would take to give what it has, less what it has taken.
+	given time.Duration
+	at    unit.Instant
+}
+
+// runLineDrill begins, advances or ends it, and returns whether frequency is normal by its signal too.
+func (m *Manager) runLineDrill(now unit.Instant, in *Input, normal bool) bool {
+	d, c, share := &m.lineDrill, in.continuous(), in.slices(plan.Low)[Continuous].Watts
+	switch {
+	case c.Drill == 0 && d.on:
+		*d, m.faders[plan.Low][Continuous], m.faders[plan.High][Continuous] = lineDrill{}, fader{}, fader{}
+		m.line.taken = 0 // so that the real line is followed at once
+	case c.Drill == 0:
+	case !d.on:
+		*d = lineDrill{on: true, at: now}
+	default:
+		gives := -m.order.Line - m.order.Restoring
+		if share == 0 {
+			gives, share = c.Product.At(in.Rating, c.Drill), in.Rating
+		}
+		d.given, d.at = d.given+time.Duration(float64(now.Sub(d.at))*float64(gives)/float64(share)), now
+	}
+	return normal && (c.Drill == 0 || isNormal(c.Drill))
+}
+
+// lineStore returns the energy by which a side's continuous slice fades. The event's lies beneath it, and is left out.
+func (m *Manager) lineStore(side plan.Side, in *Input) unit.Joules {
+	s := in.slices(side)
+	left := in.Room[side].Energy - energy(s[Event].Watts, s[Event].Endurance)
+	if d := &m.lineDrill; d.on {
+		given := [...]time.Duration{plan.Low: d.given, plan.High: -d.given}[side]
+		return min(left, energy(s[Continuous].Watts, s[Continuous].RestoreBelow-given))
+	}
+	return left
+}

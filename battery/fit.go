@@ -101,6 +101,9 @@ func (in *Input) leftByComing(now unit.Instant, side plan.Side, kind Kind) unit.
 		return most
 	}
 	fastest, way := need.Watts, in.Room[side]
+	if c := in.continuous(); kind == Continuous {
+		fastest = min(fastest, c.Coming-c.Watts)
+	}
 	if left > 0 || way.Energy < in.Cushion {
 		fastest = min(fastest+power(in.Cushion+way.ExtraEnergy, clearingTime), in.lent(side))
 	}
@@ -112,7 +115,7 @@ func (in *Input) coming(now unit.Instant, side plan.Side, kind Kind) (Need, time
 	h, c := &in.Holdings[side], in.continuous()
 	sale := h.Coming
 	if sale.Slices = sale.Slices.within(h.Lent); kind == Continuous {
-		sale = c.sale(now, in.slices(side)[Event], sale.Slices[Event])
+		sale = c.sale(in.slices(side)[Event], sale.Slices[Event])
 	} else if sale.Slices[Event].Watts > 0 && sale.Starts.Sub(now) > readyLead {
 		sale.Slices[Continuous] = c.least(c.Watts)
 	}

@@ -3,6 +3,7 @@ package battery
 import (
 	"time"
 
+	"prearm/device"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -12,6 +13,8 @@ const (
 	// Otherwise each reading of frequency would be a write to the inverter.
 	linePercent = 10
 	linePeriod  = time.Second
+	// stallLasts is for how long a battery that has stopped short offers the line no more than it gave.
+	stallLasts = 15 * time.Minute
 )
 
 // A line is the term of the sum that follows a continuous plan.
@@ -27,6 +30,21 @@ type line struct {
 	// offset is the battery's, as it was when the line last asked for next to nothing. At any other time,
 	// a shortfall in following the line would pass for an offset.
 	offset unit.Watts
+	stalls [len(sides)]stall
+}
+
+// A stall is how far the battery was last seen to go one way, when it stopped short of its command. The line soon asks for
+// less, but that shows nothing of whether it could now go further (promise 2).
+type stall struct {
+	reach unit.Watts
+	until unit.Instant
+}
+
+func (s stall) most(now unit.Instant) unit.Watts {
+	if now >= s.until {
+		return device.OffLimits
+	}
+	return s.reach
 }
 
 // followLine returns the draw that the continuous plan adds: what its line asks for, less what has faded.
@@ -36,9 +54,8 @@ func (m *Manager) followLine(now unit.Instant, in *Input) unit.Watts {
 	urgent := share != l.share || max(asked-l.asked, l.asked-asked) >= share.Percent(linePercent) || max(asked, -asked) == share
 	var draw unit.Watts
 	for _, side := range sides {
-		s, w := in.slices(side), max(towards(side, -asked), 0)
-		left, _ := m.store(side, in)
-		draw += towards(side, w-m.faders[side][Continuous].step(now, s[Continuous], left-energy(s[Event].Watts, s[Event].Endurance), w))
+		w := max(towards(side, -asked), 0)
+		draw += towards(side, w-m.faders[side][Continuous].step(now, in.slices(side)[Continuous], m.lineStore(side, in), w))
 	}
 	if urgent && (asked != l.asked || share != l.share) || now.Sub(l.taken) >= linePeriod {
 		l.asked, l.share, l.wanted, l.taken = asked, share, draw, now

@@ -18,9 +18,6 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 	o, h, way := &m.order, &in.Holdings[side], in.Room[side]
 	terms, baseline, resting := h.Event.Terms, towards(side, o.Baseline), towards(side, o.Resting())
 	most := m.most(side, in)
-	if in.reserved().Watts > 0 {
-		most = min(most, resting+h.Lent)
-	}
 	stays := min(resting, 0) // the part of the baseline that would not give way
 	if o.Still || m.stopped[side] {
 		stays = resting
@@ -31,6 +28,9 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 		RunningOut: o.Fading[side] || way.Energy < energy(max(draw, 0), device.RunningOutHorizon),
 	}
 	e.Restoring = m.restoredBy(side)
+	if in.reserved().Watts > 0 { // a fallback too must leave the line its part of what is lent (promise 7)
+		e.Least = -min(most, resting+h.Lent)
+	}
 	watts, left := in.sellable(side, most-max(stays, 0)), in.leftForEvent(side, stays)
 	lasting := func(sustain time.Duration) unit.Watts {
 		offer := min(watts, power(left-energy(max(stays, 0), sustain), sustain+terms.FadeBelow))

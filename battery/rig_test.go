@@ -49,6 +49,10 @@ type fleet struct {
 	coming      battery.Sale
 	test        warrant.Signed
 	reports     []checkin.Report
+	// line is the share of FCR-N that it wants, and stated what the device last said of that.
+	line   unit.Watts
+	stated checkin.ContinuousState
+	cut    bool
 }
 
 func newHome(t *testing.T, storedWh float64, lentUp, lentDown unit.Watts) *home {
@@ -56,6 +60,7 @@ func newHome(t *testing.T, storedWh float64, lentUp, lentDown unit.Watts) *home 
 	h.in = battery.Input{Wishes: true, Rating: rating, Cushion: capacity / 100}
 	for side, lent := range []unit.Watts{lentUp, lentDown} {
 		envelope := plan.Envelope{Side: plan.Side(side), Trigger: contract.FCRDUp.Rules.Reach(), Lease: time.Hour, Hold: time.Hour, Jump: plan.UsualJump}
+		envelope.Continuous = plan.FCRN
 		config := device.Config{ID: 1, Rating: rating, Gateways: 1, Seed: 7, Sustain: 20 * time.Minute, Envelope: envelope, Mirrored: plan.Side(side), Actuation: 3 * tick}
 		config.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
 		h.sides[side] = fleet{Device: device.Boot(config, device.State{}, 0), lent: lent}
@@ -78,6 +83,9 @@ func (h *home) run(d time.Duration, hz unit.Millihertz) {
 			if h.order.Commanded {
 				f.Observe(h.now, h.manager.Equipment(side, rating, &h.in))
 			}
+			if f.line > 0 {
+				f.ObserveContinuous(h.now, h.manager.Continuous(&h.in))
+			}
 			f.Sample(h.now, side.Frequency(hz))
 			f.checkIn(h.now)
 		}
@@ -99,7 +107,7 @@ func (f *fleet) checkIn(now unit.Instant) {
 	}
 	var q checkin.Request
 	send, gateway := f.Tick(now, &q)
-	if send != device.SendNew {
+	if send != device.SendNew || f.cut {
 		return
 	}
 	reply := &checkin.Reply{Number: q.Number, Recorded: q.Version, Next: 5 * time.Second, Time: unit.UTC(1e12).Add(now.Sub(0))}
@@ -112,6 +120,13 @@ func (f *fleet) checkIn(now unit.Instant) {
 		if !q.Frozen {
 			reply.Plan.Curve = plan.Curve{Shape: plan.Line, Rules: contract.FCRDUp.Rules}.WithWatts(min(q.Offer, f.wants))
 		}
+	}
+	if q.Continuous.Product != 0 {
+		f.stated = q.Continuous
+	}
+	if q.Continuous.Product != 0 && !q.AckOnly {
+		room := min(f.line, q.Continuous.Reach)
+		reply.Continuous.Continuous = plan.Continuous{Product: plan.FCRN, Watts: min(room, q.Continuous.Offer), Room: room, Coming: room, Lease: 2 * time.Minute}
 	}
 	f.Receive(now, gateway, reply)
 }
