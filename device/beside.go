@@ -23,7 +23,7 @@ func (d *Device) AnswersTest(now unit.Instant) bool {
 // AbandonTest ends a test that is playing, and hands back at once whatever its signal asked for. It is for a real
 // activation or an earlier test of the other side, whose response that would cancel (promise 1).
 func (d *Device) AbandonTest(now unit.Instant) {
-	if d.Testing() {
+	if d.Testing() || d.TestsLine() {
 		d.stopTest(now)
 	}
 	if d.responding && d.activation.test {

@@ -94,8 +94,14 @@ func (d *Device) ContinuousSetpoint(now unit.Instant) unit.Watts {
 	if d.continuous == nil || !d.meter.live(now) {
 		return 0
 	}
-	p := d.Continuous(now)
-	return p.Product.At(p.Watts, d.meter.frequency)
+	p, f := d.Continuous(now), d.meter.frequency
+	if d.TestsLine() {
+		f = d.test.line
+	}
+	if (d.Testing() || d.TestsLine()) && p.Watts > d.test.MostWatts { // promise 9
+		return 0
+	}
+	return p.Product.At(p.Watts, f)
 }
 
 // continuousOffer returns what the device could hold now, and with notice. It offers no more than it was told to keep room

@@ -19,6 +19,8 @@ type heldTest struct {
 	playing bool
 	// real goes on filtering the sensor's readings while the signal plays.
 	real meter
+	// line is the signal while a test of the continuous plan plays. Such a test is never playing, since all else reads the sensor.
+	line unit.Millihertz
 }
 
 // Testing reports whether the device is following a test's signal, and not its sensor.
@@ -26,6 +28,17 @@ func (d *Device) Testing() bool { return d.hasTest && d.test.playing }
 
 // TestsStore reports whether that test is one of managing energy: see [warrant.Test.LeastStore].
 func (d *Device) TestsStore() bool { return d.Testing() && d.test.LeastStore }
+
+// TestsLine reports whether only the continuous plan is following a test's signal.
+func (d *Device) TestsLine() bool { return d.hasTest && d.test.line != 0 }
+
+// LineDrill returns that signal if the test is one of managing energy, and otherwise zero.
+func (d *Device) LineDrill() unit.Millihertz {
+	if !d.TestsLine() || !d.test.LeastStore {
+		return 0
+	}
+	return d.test.line
+}
 
 // hearOfTest takes what a reply says of tests. Any server may stop one. Only the authority can allow one (promise 9).
 func (d *Device) hearOfTest(now unit.Instant, a *checkin.Reply) {
@@ -39,7 +52,7 @@ func (d *Device) hearOfTest(now unit.Instant, a *checkin.Reply) {
 			d.hasTest = true
 		}
 	}
-	if !d.hasTest || d.test.playing {
+	if !d.hasTest || d.test.playing || d.TestsLine() {
 		return
 	}
 	// Each reply may give a better time.
@@ -56,6 +69,10 @@ func (d *Device) hearOfTest(now unit.Instant, a *checkin.Reply) {
 func (d *Device) play(now unit.Instant, reading unit.Millihertz) unit.Millihertz {
 	t := d.test
 	if now < t.starts {
+		return reading
+	}
+	if t.Continuous {
+		d.playLine(now)
 		return reading
 	}
 	if !t.playing {
@@ -76,6 +93,20 @@ func (d *Device) play(now unit.Instant, reading unit.Millihertz) unit.Millihertz
 	}
 	t.real = next
 	return t.Signal.At(now.Sub(t.starts))
+}
+
+// playLine moves the signal of a continuous plan's test on. It ends the test once the grid is out of that plan's
+// range, so that the signal cannot work against a real response (promise 1).
+func (d *Device) playLine(now unit.Instant) {
+	t, off := d.test, d.meter.frequency-plan.Nominal
+	if d.activated || d.meter.live(now) && max(off, -off) > d.ContinuousProduct().Terms().Full || now.Sub(t.starts) >= t.Signal.Length() {
+		d.stopTest(now)
+		return
+	}
+	if t.line = t.Signal.At(now.Sub(t.starts)); d.disk.LastTest != t.Start {
+		d.disk.LastTest = t.Start
+		d.disk.changes++
+	}
 }
 
 // stopTest drops the test, if there is one. A response to its signal ends as at any release.

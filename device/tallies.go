@@ -72,7 +72,7 @@ func (d *Device) noteRates(now unit.Instant) {
 			m.Down = -gives
 		}
 	}
-	if d.Testing() { // it is not following the grid
+	if d.Testing() || d.TestsLine() { // it is not following the grid
 		m = checkin.Means{}
 	}
 	c.ledger.rates = m

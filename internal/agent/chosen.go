@@ -33,6 +33,7 @@ func (f folder) limits(inFile Limits) (Limits, error) {
 		kept = chosenLimits{InFile: inFile, Chosen: Limits{
 			ReservePercent: latest(kept.Chosen.ReservePercent, kept.InFile.ReservePercent, inFile.ReservePercent),
 			LendPercent:    latest(kept.Chosen.LendPercent, kept.InFile.LendPercent, inFile.LendPercent),
+			Continuous:     latest(kept.Chosen.Continuous, kept.InFile.Continuous, inFile.Continuous),
 			MinCelsius:     latest(kept.Chosen.MinCelsius, kept.InFile.MinCelsius, inFile.MinCelsius),
 			Departure:      latest(kept.Chosen.Departure, kept.InFile.Departure, inFile.Departure),
 			NeedKWh:        latest(kept.Chosen.NeedKWh, kept.InFile.NeedKWh, inFile.NeedKWh),
@@ -68,6 +69,10 @@ func (l Limits) with(form url.Values) (_ Limits, err error) {
 				l.LendPercent = new(int)
 				*l.LendPercent, err = strconv.Atoi(text)
 			}
+		case "continuous":
+			if l.Continuous, err = strconv.ParseBool(cmp.Or(text, "false")); err != nil {
+				return l, fmt.Errorf("continuous %q: give true or false", text)
+			}
 		case "min_celsius":
 			if l.MinCelsius = nil; text != "" {
 				l.MinCelsius = &number
@@ -77,7 +82,7 @@ func (l Limits) with(form url.Values) (_ Limits, err error) {
 		case "need_kwh":
 			l.NeedKWh = number
 		default:
-			return l, fmt.Errorf("there is no limit %q: use reserve_percent, lend_percent, min_celsius, departure or need_kwh", key)
+			return l, fmt.Errorf("there is no limit %q: use reserve_percent, lend_percent, continuous, min_celsius, departure or need_kwh", key)
 		}
 		if err != nil {
 			return l, fmt.Errorf("%s %q: give a number with no unit, and a whole one for a percentage", key, text)

@@ -52,6 +52,8 @@ type Status struct {
 	Celsius       *float64 `json:"celsius,omitempty"`
 	// Sharing is a battery's. One that is listed twice has it the first time.
 	Sharing *Sharing `json:"sharing,omitempty"`
+	// Continuous is a battery's, if its fleet may sell such a product.
+	Continuous *Continuous `json:"continuous,omitempty"`
 	// Notes say what is wrong, or why nothing is offered.
 	Notes []string `json:"notes"`
 
@@ -90,7 +92,7 @@ func (a *agent) status(now unit.Instant) Status {
 		Offer: a.device.Offer(now), Draw: a.trueDraw(), Limits: a.limits, Notes: a.notes(),
 		Heard: a.heard, HTTPS: a.sender.blocked, Responses: append([]Response{}, a.responses.list...),
 	}
-	s.Unsaved = a.device.Backlog()
+	s.Unsaved, s.Continuous = a.device.Backlog(), a.continuousStatus(now)
 	if s.FullWithin = api.InSeconds(a.slow.full); mode == Standby && a.slow.full != 0 {
 		s.Notes = append(s.Notes, a.slow.note())
 	}

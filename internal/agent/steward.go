@@ -67,7 +67,7 @@ func (a *agent) share(now unit.Instant) (e device.Equipment) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.in.Holdings[a.side()] = battery.HoldingOf(a.device, a.lent(), now)
+	s.in.Holdings[a.side()] = a.holding(now)
 	if !a.second {
 		a.brief(now, s)
 	}
@@ -75,6 +75,7 @@ func (a *agent) share(now unit.Instant) (e device.Equipment) {
 	if a.order = s.order; !a.second {
 		a.tellSite(now, s)
 	}
+	a.continuous, a.reserved = s.manager.Continuous(&s.in), s.in.Holdings[plan.Low].Continuous.Reserved
 	if a.order.Commanded {
 		in := s.in
 		in.Draw = a.trueDraw()
@@ -85,8 +86,8 @@ func (a *agent) share(now unit.Instant) (e device.Equipment) {
 
 // keepSharing comes after every event. It tells the device of a new order, if that changes its baseline or its offer.
 func (a *agent) keepSharing(now unit.Instant) {
-	was := a.order
-	if a.share(now); a.order.Commanded != was.Commanded || a.order.Baseline != was.Baseline || a.order.Still != was.Still {
+	was, reserved := a.order, a.reserved
+	if a.share(now); a.order.Commanded != was.Commanded || a.order.Baseline != was.Baseline || a.order.Still != was.Still || a.reserved != reserved {
 		a.updateEquipment(now)
 	}
 }
@@ -208,7 +209,7 @@ func (a *agent) sharing(now unit.Instant) *Sharing {
 		MayGive: int64(s.in.Spare(plan.Low) / 3600), MayTake: int64(s.in.Spare(plan.High) / 3600),
 	}
 	if o.Commanded {
-		out.Source, out.Baseline = s.source, new(o.Baseline)
+		out.Source, out.Baseline = s.source, new(o.Resting())
 	}
 	if o.Commanded && s.in.Wishes {
 		out.Wish = new(s.in.Wish)

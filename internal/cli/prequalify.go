@@ -39,15 +39,18 @@ func prequalifyCommand() *cobra.Command {
 	static := programmeCommand("static", "Play the Nordic tests of static FCR-D to a region: about an hour", &flags,
 		func() []nordic.Test { return nordic.StaticProgramme(flags.endurance) }, "nordic-fcr-d-up-static")
 	static.Flags().DurationVar(&flags.endurance, "endurance", 15*time.Minute, "how long to hold 49.5 Hz: 30m for a limited store")
-	for _, cmd := range []*cobra.Command{dynamic, static} {
+	normal := programmeCommand("fcr-n", "Play the Nordic steps and sines of FCR-N to a region: about an hour and three quarters", &flags, nordic.NormalProgramme)
+	normalEnergy := programmeCommand("fcr-n-energy", "Play the Nordic test of energy management in FCR-N to a region: about two hours", &flags, nordic.NormalEnergyProgramme)
+	for _, cmd := range []*cobra.Command{dynamic, static, normal} {
 		cmd.Flags().DurationVar(&flags.sensorLag, "sensor-lag", 0, "the sensors' time constant, from their maker, in place of what the homes' probes found; the operators' default is 1s")
 	}
 	energy := programmeCommand("energy", "Play the Nordic test of energy management in FCR-D to a region: about 50 minutes", &flags, nordic.EnergyProgramme,
 		"nordic-fcr-d-up", "nordic-fcr-d-down")
-	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, energy, stop)
+	return command.Group("prequalify", "Play a grid operator's tests to a region, and score them", dynamic, static, energy, normal, normalEnergy, stop)
 }
 
 // programmeCommand plays a programme that is meant for some presets. A user's own product may suit it too.
+// One with no presets is for a continuous product, which the player insists on.
 func programmeCommand(name, short string, flags *prequalifyFlags, programme func() []nordic.Test, presets ...string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   name + " REGION --out DIR",
@@ -55,6 +58,10 @@ func programmeCommand(name, short string, flags *prequalifyFlags, programme func
 		Long: short + ".\n\nIts homes follow the test's signal with their usual plans, so first give the region the product and the\n" +
 			"share that you apply for. They deliver real power, which no statement pays for. A real dip ends the test.",
 		Args: cobra.ExactArgs(1),
+	}
+	if presets == nil {
+		cmd.Long = short + ".\n\nIts batteries follow the test's signal in place of the grid, so first book the region the share that you apply for, with\n" +
+			"no price, for the whole time. They give and take real power, and stay armed for dips. A test ends if the grid leaves 49.9 to 50.1 Hz."
 	}
 	cmd.Flags().StringVar(&flags.out, "out", "", "the `DIR` for the operator's files and the report")
 	cmd.Flags().StringVar(&flags.area, "area", "area", "the bidding `ZONE`, for the files' names")
@@ -74,7 +81,7 @@ func programmeCommand(name, short string, flags *prequalifyFlags, programme func
 			return err
 		}
 		for _, r := range capacity.Regions {
-			if r.Name == args[0] && !slices.Contains(presets, r.Product.String()) {
+			if r.Name == args[0] && presets != nil && !slices.Contains(presets, r.Product.String()) {
 				fmt.Fprintf(s.err, "warning: these tests are for %s, but %s sells %v and will answer as that. To change it, interrupt this and see prearm contract set\n",
 					strings.Join(presets, " or "), r.Name, r.Product)
 			}

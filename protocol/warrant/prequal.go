@@ -38,6 +38,9 @@ type Test struct {
 	// LeastStore has each commanded battery manage its energy as though it began with the least that its share allows.
 	// A home whose firmware does not know of this plays no such test.
 	LeastStore bool
+	// Continuous has only the homes' continuous plans follow the signal. Their plans for dips go on reading the grid.
+	// A home whose firmware does not know of this plays no such test.
+	Continuous bool
 }
 
 // End returns when the signal is over.
@@ -75,7 +78,10 @@ func (t *Test) Sign(authority ed25519.PrivateKey) Signed {
 	})
 	sine := t.Signal.Sine
 	b = wire.Uint(wire.Uint(wire.Millis(wire.Millis(b, sine.From), sine.Period), sine.Periods), sine.Amplitude)
-	if t.LeastStore {
+	if t.LeastStore || t.Continuous {
+		b = wire.Flags(b, t.LeastStore)
+	}
+	if t.Continuous { // a field of its own, since older firmware ignores a flag that it does not know
 		b = wire.Flags(b, true)
 	}
 	return sign(authority, testLabel, b)
@@ -98,6 +104,9 @@ func (s Signed) Test(authority checkin.PublicKey) (*Test, error) {
 	t.Signal.Sine = Sine{From: r.Millis(), Period: r.Millis(), Periods: int(r.UpTo(math.MaxUint16)), Amplitude: unit.Millihertz(r.UpTo(math.MaxUint16))}
 	if r.More() {
 		r.Flags(&t.LeastStore)
+	}
+	if r.More() {
+		r.Flags(&t.Continuous)
 	}
 	if err := r.End(); err != nil {
 		return nil, err

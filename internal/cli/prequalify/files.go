@@ -23,13 +23,16 @@ func (r *Result) FileName(area string) string {
 }
 
 func (r *Result) service() string {
+	if r.Kind.Normal() {
+		return "Fcrn"
+	}
 	return [...]string{plan.Low: "FcrdUp", plan.High: "FcrdDo"}[r.Side]
 }
 
 // headings returns the columns' names. In a sine test each ends in the period, in seconds.
 func (r *Result) headings() []string {
 	names := []string{"DateTime", "InsAcPow", "GridFreq", "ApplFreqSig", "CalcBaseline", "Cap_" + r.service(), "ContStatus_" + r.service(), "Activated_" + r.service()}
-	if r.Kind == nordic.Sine {
+	if r.Signal.Sine.Periods > 0 {
 		for i := range names {
 			names[i] += fmt.Sprint(r.Signal.Sine.Period.Seconds())
 		}
@@ -57,6 +60,9 @@ func (r *Result) CSV() []byte {
 			restoring = r.Side.Draw(r.Restoring[i])
 		}
 		baseline := r.Baseline + restoring
+		if i < len(r.Baselines) {
+			baseline = r.Baselines[i]
+		}
 		row := []string{r.Start.Add(since).UTC().Format("20060102T150405.000"), mw(response - baseline), hz, hz, mw(-baseline), mw(r.Capacity), "1", mw(response)}
 		if r.Kind == nordic.Energy {
 			row = append(row, mw(-restoring))

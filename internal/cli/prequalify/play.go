@@ -55,6 +55,8 @@ type Result struct {
 	Baseline unit.Watts
 	// Played is the shares of the homes that played it through, and Absent those of the few that did not.
 	Played, Absent unit.Watts
+	// Baselines is the baseline at each step, in a test of FCR-N. Homes is then those that offer it.
+	Baselines []unit.Watts `json:",omitempty"`
 	// LagGiven says that the user's figure has taken the place of the homes' SensorLag.
 	LagGiven bool `json:"-"`
 }
@@ -62,6 +64,9 @@ type Result struct {
 // Play plays one test, and returns once it has been reported. It fails unless the homes that held the share played it through.
 // If ctx ends first, it stops the test.
 func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
+	if test.Kind.Normal() {
+		return p.playNormal(ctx, test)
+	}
 	if _, _, err := p.awaitRest(ctx); err != nil {
 		return Result{}, err
 	}
@@ -73,28 +78,15 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	status, err := p.Client.Contract(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	notice := 2*status.Ordered.CheckIn.Duration() + orderMargin
-	signed := warrant.Test{Start: unit.FromTime(capacity.Time.Add(notice).Truncate(time.Second)), Shards: group, MostWatts: p.MostWatts, Signal: test.Signal}
-	signed.LeastStore = test.Kind == nordic.Energy
-	if err := p.Client.OrderTest(ctx, p.Region, &signed); err != nil {
-		return Result{}, err
-	}
-	fmt.Fprintf(p.Progress, "%s: %g MW from %v, for %v\n", test.Name, region.Share.MW(), signed.Start, test.Signal.Length().Round(time.Second))
-	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
 	var restoring restoringLog
-	watch := func(ctx context.Context) {
-		if signed.LeastStore {
+	played, err := p.order(ctx, test, group, capacity.Time, region.Share, func(ctx context.Context, played api.Test, c api.Capacity) error {
+		if test.Kind.FromLeastStore() {
 			restoring.read(ctx, p, played)
 		}
-	}
-	if why := p.awaitEnd(ctx, played, region, notice+test.Signal.Length()+reportTimeout, watch); why != nil {
-		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
-		defer cancel()
-		return Result{}, p.stop(stopping, why)
+		return checkSameSale(region, c.Regions)
+	})
+	if err != nil {
+		return Result{}, err
 	}
 
 	log, err := p.Client.TestLog(ctx, played)
@@ -109,7 +101,7 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 		fmt.Fprintf(p.Progress, "%s: homes with %g MW did not report all of it, so its log may be short by that much\n", test.Name, turnout.absent().MW())
 	}
 	scored := nordic.Log{Test: test, Capacity: region.Share, Response: log.Response, SensorLag: lag}
-	if signed.LeastStore {
+	if test.Kind.FromLeastStore() {
 		if scored.Restoring, err = restoring.steps(len(log.Response)); err != nil {
 			return Result{}, fmt.Errorf("%s: %w", test.Name, err)
 		}
@@ -121,9 +113,33 @@ func (p *Player) Play(ctx context.Context, test nordic.Test) (Result, error) {
 	}, nil
 }
 
-// awaitEnd waits for so long, or until someone has stopped the test. It fails if ctx ends first, or if the region's sale changes.
-// It calls watch at each look while the test lasts.
-func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region, length time.Duration, watch func(context.Context)) error {
+// A watch is called at each look while a test lasts. An error stops the test.
+type watch func(context.Context, api.Test, api.Capacity) error
+
+// order has a group of homes play a test, and returns once they have had the time to report it. now is by the cluster.
+func (p *Player) order(ctx context.Context, test nordic.Test, group []checkin.ShardID, now time.Time, share unit.Watts, w watch) (api.Test, error) {
+	status, err := p.Client.Contract(ctx)
+	if err != nil {
+		return api.Test{}, err
+	}
+	notice := 2*status.Ordered.CheckIn.Duration() + orderMargin
+	signed := warrant.Test{Start: unit.FromTime(now.Add(notice).Truncate(time.Second)), Shards: group, MostWatts: p.MostWatts, Signal: test.Signal}
+	signed.LeastStore, signed.Continuous = test.Kind.FromLeastStore(), test.Kind.Normal()
+	if err := p.Client.OrderTest(ctx, p.Region, &signed); err != nil {
+		return api.Test{}, err
+	}
+	fmt.Fprintf(p.Progress, "%s: %g MW from %v, for %v\n", test.Name, share.MW(), signed.Start, test.Signal.Length().Round(time.Second))
+	played := api.Test{Region: p.Region, Start: signed.Start.Time(), End: signed.End().Time()}
+	if why := p.awaitEnd(ctx, played, notice+test.Signal.Length()+reportTimeout, w); why != nil {
+		stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+		defer cancel()
+		return played, p.stop(stopping, why)
+	}
+	return played, nil
+}
+
+// awaitEnd waits for so long, or until someone has stopped the test. It fails if ctx ends first, or if the watch does.
+func (p *Player) awaitEnd(ctx context.Context, test api.Test, length time.Duration, w watch) error {
 	playing, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	for clock.Sleep(playing, watchInterval) {
@@ -132,8 +148,7 @@ func (p *Player) awaitEnd(ctx context.Context, test api.Test, tested api.Region,
 		if err != nil || !c.Time.Before(test.End) {
 			continue
 		}
-		watch(playing)
-		if err := checkSameSale(tested, c.Regions); err != nil {
+		if err := w(playing, test, c); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "under_test" }) {
@@ -179,29 +194,38 @@ func (p *Player) homes(ctx context.Context) (group []checkin.ShardID, held share
 	held = make(shares)
 	var largest, armed unit.Watts
 	var lags float64
-	for filter := (client.DeviceFilter{Region: p.Region, Limit: 1000}); ; {
-		page, err := p.Client.Devices(ctx, filter)
-		if err != nil {
-			return nil, nil, 0, err
+	group, err := p.roster(ctx, func(d *api.Device) {
+		if d.Armed > 0 && d.Held != nil {
+			held[d.ID], largest = d.Armed, max(largest, d.Held.Curve.Watts)
+			armed += d.Armed
+			lags += float64(d.Armed) * float64(cmp.Or(d.SensorLag.Duration(), nordic.DefaultSensorLag))
 		}
-		for _, d := range page.Devices {
-			if !slices.Contains(group, d.ID.Shard()) {
-				group = append(group, d.ID.Shard())
-			}
-			if d.Armed > 0 && d.Held != nil {
-				held[d.ID], largest = d.Armed, max(largest, d.Held.Curve.Watts)
-				armed += d.Armed
-				lags += float64(d.Armed) * float64(cmp.Or(d.SensorLag.Duration(), nordic.DefaultSensorLag))
-			}
-		}
-		if filter.After = page.Next; page.Next == "" {
-			break
-		}
+	})
+	if err != nil {
+		return nil, nil, 0, err
 	}
 	if largest > p.MostWatts {
 		return nil, nil, 0, shareTooLarge(largest)
 	}
 	return group, held, time.Duration(lags / float64(max(armed, 1))).Round(time.Millisecond), nil
+}
+
+// roster visits the region's homes, and returns the numbers that their ids begin with.
+func (p *Player) roster(ctx context.Context, visit func(*api.Device)) (group []checkin.ShardID, _ error) {
+	for filter := (client.DeviceFilter{Region: p.Region, Limit: 1000}); ; {
+		page, err := p.Client.Devices(ctx, filter)
+		if err != nil {
+			return nil, err
+		}
+		for i, d := range page.Devices {
+			if visit(&page.Devices[i]); !slices.Contains(group, d.ID.Shard()) {
+				group = append(group, d.ID.Shard())
+			}
+		}
+		if filter.After = page.Next; page.Next == "" {
+			return group, nil
+		}
+	}
 }
 
 // awaitRest returns a reading in which the region is armed, and none of its homes is responding.

@@ -10,6 +10,8 @@ import (
 	"reflect"
 
 	"prearm/internal/core/nordic"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // maxPlays is how often a test is begun, if real dips keep ending it.
@@ -34,13 +36,23 @@ func (p *Player) Programme(ctx context.Context, tests []nordic.Test, dir, area s
 	return results, nil
 }
 
-func (p *Player) playOnce(ctx context.Context, test nordic.Test, path string) (r Result, _ error) {
+// tested returns what the region has sold of a test's kind, once that is armed.
+func (p *Player) tested(ctx context.Context, test nordic.Test) (product string, share unit.Watts, _ error) {
+	if test.Kind.Normal() {
+		_, region, err := p.awaitNormal(ctx)
+		return plan.FCRN.String(), region.Sold, err
+	}
 	_, region, err := p.awaitRest(ctx)
+	return region.Product.String(), region.Share, err
+}
+
+func (p *Player) playOnce(ctx context.Context, test nordic.Test, path string) (r Result, _ error) {
+	product, share, err := p.tested(ctx, test)
 	if err != nil {
 		return r, err
 	}
 	text, _ := os.ReadFile(path) // a test whose file is missing or torn, or does not say who played it, is played again
-	if json.Unmarshal(text, &r) == nil && r.Played > 0 && reflect.DeepEqual(r.Test, test) && r.Region == p.Region && r.Product == region.Product.String() && r.Capacity == region.Share {
+	if json.Unmarshal(text, &r) == nil && r.Played > 0 && reflect.DeepEqual(r.Test, test) && r.Region == p.Region && r.Product == product && r.Capacity == share {
 		fmt.Fprintf(p.Progress, "%s: already played; delete %s to play it again\n", test.Name, path)
 		return r, nil
 	}

@@ -68,19 +68,24 @@ type tick struct {
 func plotOf(r *Result) plot {
 	length := r.Signal.Length()
 	x := func(t time.Duration) float64 { return plotWidth * t.Seconds() / length.Seconds() }
-	y := func(part float64) float64 { return plotHeight * (1 - min(part, plotTop)/plotTop) }
+	lowest, bottom := 0, 0.0
+	if r.Kind.Normal() {
+		lowest, bottom = -100, -plotTop
+	}
+	y := func(part float64) float64 {
+		return plotHeight * (plotTop - min(max(part, -plotTop), plotTop)) / (plotTop - bottom)
+	}
 	var asked, given, restored strings.Builder
 	for i, response := range r.Response {
 		t := time.Duration(i) * nordic.Step
-		owed := min(max((49.9-r.Signal.At(t).Hz())/0.4, 0), 1) // the line of FCR-D upwards
-		fmt.Fprintf(&asked, "%.1f,%.1f ", x(t), y(owed))
+		fmt.Fprintf(&asked, "%.1f,%.1f ", x(t), y(r.Kind.Line(r.Signal.At(t))))
 		fmt.Fprintf(&given, "%.1f,%.1f ", x(t), y(float64(response)/float64(r.Capacity)))
 	}
 	for i, w := range r.Restoring {
 		fmt.Fprintf(&restored, "%.1f,%.1f ", x(time.Duration(i)*nordic.Step), y(float64(w)/float64(r.Capacity)))
 	}
 	p := plot{Result: r, Asked: asked.String(), Given: given.String(), Restored: restored.String()}
-	for percent := 0; percent <= 100; percent += 25 {
+	for percent := lowest; percent <= 100; percent += (100 - lowest) / 4 {
 		p.Powers = append(p.Powers, tick{y(float64(percent) / 100), fmt.Sprintf("%d%%", percent)})
 	}
 	step := (length / 10).Truncate(10*time.Second) + 10*time.Second

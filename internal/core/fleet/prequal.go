@@ -51,6 +51,15 @@ func (s *State) orderTest(signed warrant.Signed, name string) (string, *Refusal)
 	for _, t := range append(s.Config.Schedule.Edges(s.Time, test.End()), s.Time) {
 		share = max(share, s.Config.Schedule.At(t).Shares[name])
 	}
+	var continuous unit.Watts // which follows any test's signal
+	for _, sale := range s.Config.Continuous.In(name) {
+		if sale.From < test.End() && sale.To > s.Time {
+			continuous = max(continuous, sale.Share)
+		}
+	}
+	if share += continuous; test.Continuous {
+		share = continuous
+	}
 	switch notice := test.Start.Sub(s.Time); {
 	case last != nil && last.Signed == signed:
 		return "", nil

@@ -97,7 +97,7 @@ func restoring(t trace, signal warrant.Signal, short time.Duration) Verdict {
 	}
 }
 
-func isNormal(f unit.Millihertz) bool { return f > bandEdge }
+func isNormal(f unit.Millihertz) bool { return max(f-nominal, nominal-f) < nominal-bandEdge }
 
 // fading judges Alert State Energy Management: the response must fall to nothing in a straight line, over five minutes.
 func fading(t trace, dip plateau, begins time.Duration) Verdict {

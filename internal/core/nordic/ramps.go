@@ -19,7 +19,7 @@ func scoreDynamic(ramp Log, sines []Log) ([]Verdict, error) {
 		return nil, fmt.Errorf("test %q: %w", ramp.Name, err)
 	}
 	start, atFull, atEdge, deep := levels[0], levels[3], levels[4], levels[5]
-	fits, err := fitSines(sines)
+	fits, err := fitSines(DynamicProgramme(), sines)
 	if err != nil {
 		return nil, err
 	}
@@ -145,8 +145,7 @@ func release(t trace, held, back plateau) Verdict {
 func stepLinearity(t trace, stairs []plateau) Verdict {
 	lowest, highest := math.Inf(1), math.Inf(-1)
 	for _, p := range stairs {
-		line := min(1, max(0, float64(bandEdge-p.frequency)/float64(bandEdge-full)))
-		off := t.between(p.until-time.Minute, p.until).means(10 * time.Second).above(line)
+		off := t.between(p.until-time.Minute, p.until).means(10 * time.Second).above(Linearity.Line(p.frequency))
 		lowest, highest = min(lowest, slices.Min(off)), max(highest, slices.Max(off))
 	}
 	return Verdict{

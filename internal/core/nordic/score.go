@@ -14,6 +14,7 @@ import (
 
 // The line that FCR-D upwards follows: nothing at the edge of the normal band, and everything at full.
 const (
+	nominal  unit.Millihertz = 50_000
 	bandEdge unit.Millihertz = 49_900
 	full     unit.Millihertz = 49_500
 )
@@ -25,7 +26,8 @@ const DefaultSensorLag = time.Second
 func (l Log) sensorLag() time.Duration { return cmp.Or(l.SensorLag, DefaultSensorLag) }
 
 // Score judges the logs of one whole programme, and returns the verdicts in order of rule: 1 to 4 and 8 to 10
-// for DynamicProgramme; 1 to 3, 5 to 7, 11 and 12 for StaticProgramme; and three parts of 12 for EnergyProgramme.
+// for DynamicProgramme; 1 to 3, 5 to 7, 11 and 12 for StaticProgramme; three parts of 12 for EnergyProgramme;
+// 1 and 8 to 10 for NormalProgramme; and those parts of 12, each way, for NormalEnergyProgramme.
 func Score(logs []Log) ([]Verdict, error) {
 	byKind := map[Kind][]Log{}
 	for _, log := range logs {
@@ -41,8 +43,12 @@ func Score(logs []Log) ([]Verdict, error) {
 		return scoreStatic(byKind[StaticRamp][0], byKind[Linearity][0])
 	case len(logs) == 1 && logs[0].Kind == Energy:
 		return scoreEnergy(logs[0])
+	case len(byKind) == 2 && len(byKind[NormalSteps]) == 1 && len(byKind[NormalSine]) > 0:
+		return scoreNormal(byKind[NormalSteps][0], byKind[NormalSine])
+	case len(logs) == 2 && len(byKind[NormalEnergy]) == 2:
+		return scoreNormalEnergy(logs)
 	}
-	return nil, errors.New("the logs are not one whole programme: give the dynamic ramp and the sines, or the static ramp and the linearity test, or the test of energy")
+	return nil, errors.New("the logs are not one whole programme: give the dynamic ramp and the sines, or the static ramp and the linearity test, or the test of energy, or all of either of FCR-N's programmes")
 }
 
 func (l Log) validate(capacity unit.Watts) error {

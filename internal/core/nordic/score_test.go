@@ -137,7 +137,7 @@ func TestAShortHoldDoesNotShowEndurance(t *testing.T) {
 }
 
 func TestASineIsFittedWithTheSensorsLag(t *testing.T) {
-	f := fitSine(model{gain: 0.8, delay: time.Second}.play(DynamicProgramme())[1])
+	f := fitSine(model{gain: 0.8, delay: time.Second}.play(DynamicProgramme())[1], 5)
 	omega := 2 * math.Pi / 10
 	want := cmplx.Rect(0.8/math.Hypot(1, omega), -omega-math.Atan(omega))
 	if cmplx.Abs(f.gain-want) > 0.005 || f.misfit > 0.01 {
@@ -148,8 +148,8 @@ func TestASineIsFittedWithTheSensorsLag(t *testing.T) {
 func TestACurveRoundMinusOneIsUnstableHoweverFarOff(t *testing.T) {
 	var fits []fit
 	for i, point := range []complex128{-1 + 2i, -3 + 2i, -3 - 2i} {
-		f := fit{period: time.Duration(i+1) * 10 * time.Second}
-		f.gain = point / grid(f.s(), 23_000, 120_000)
+		f := fit{period: time.Duration(i+1) * 10 * time.Second, strength: 1450 / 0.4}
+		f.gain = point / f.grid(23_000, 120_000)
 		fits = append(fits, f)
 	}
 	if v := stability(fits); v.Passed {

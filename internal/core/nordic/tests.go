@@ -1,4 +1,4 @@
-// Package nordic is the Nordic grid operators' prequalification of FCR-D upwards: the test signals, and
+// Package nordic is the Nordic grid operators' prequalification of FCR-D upwards and of FCR-N: the test signals, and
 // the rules by which a logged response passes. It knows nothing of plans, devices or the cluster.
 package nordic
 
@@ -25,7 +25,25 @@ const (
 	Linearity Kind = "linearity"
 	// Energy is for rule 12 as a limited store must keep it. Homes must play it from their least store.
 	Energy Kind = "energy"
+	// NormalSteps, NormalSine and NormalEnergy are FCR-N's: for rule 1, rules 8 to 10, and rule 12.
+	NormalSteps  Kind = "fcr-n-steps"
+	NormalSine   Kind = "fcr-n-sine"
+	NormalEnergy Kind = "fcr-n-energy"
 )
+
+// Normal reports whether the test is one of FCR-N. Its response is negative above 50 Hz.
+func (k Kind) Normal() bool { return k == NormalSteps || k == NormalSine || k == NormalEnergy }
+
+// FromLeastStore reports whether homes must play the test from their least store.
+func (k Kind) FromLeastStore() bool { return k == Energy || k == NormalEnergy }
+
+// Line returns the part of the capacity that the test's product asks for at a frequency.
+func (k Kind) Line(f unit.Millihertz) float64 {
+	if k.Normal() {
+		return min(max(float64(nominal-f)/float64(nominal-bandEdge), -1), 1)
+	}
+	return min(max(float64(bandEdge-f)/float64(bandEdge-full), 0), 1)
+}
 
 // A Test is one signal to be played.
 type Test struct {

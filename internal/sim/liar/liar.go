@@ -58,6 +58,9 @@ type Liar struct {
 	grants    [2]plan.Plan
 	grantedAt unit.UTC
 	era       checkin.Era // of the newest reply
+	// continuous is its newest continuous plan, and tally the number of the last that it made up.
+	continuous continuousGrant
+	tally      uint32
 	// dip is when the newest real dip began. It is still running if dipLength is zero.
 	dip       unit.UTC
 	dipLength time.Duration
@@ -109,7 +112,7 @@ func (l *Liar) Watch(now unit.UTC, dip bool) {
 // Cover gives the liar a request that an honest device would send now.
 func (l *Liar) Cover(honest *checkin.Request) {
 	l.cover = *honest
-	l.cover.Reports = slices.Clone(honest.Reports)
+	l.cover.Reports, l.cover.Tallies = slices.Clone(honest.Reports), slices.Clone(honest.Tallies)
 }
 
 // Due reports whether the liar wants to send a request of its own accord.
@@ -132,6 +135,7 @@ func (l *Liar) Forge(now unit.UTC, q *checkin.Request) {
 	}
 	s := l.following()
 	l.acknowledge(q)
+	l.forgeContinuous(s.name, q)
 	s.forge(l, q)
 	l.due = now.Add(s.interval)
 	if l.oneIn(listenEvery) {
@@ -168,6 +172,9 @@ func (l *Liar) Hear(now unit.UTC, reply *checkin.Reply) {
 	if reply.Plan.Version != 0 && reply.Plan.Version != l.grants[0].Version {
 		l.grants = [2]plan.Plan{reply.Plan, l.grants[0]}
 		l.grantedAt = now
+	}
+	if reply.Continuous.Product != 0 {
+		l.continuous = continuousGrant{reply.Continuous.Continuous, reply.Number, now}
 	}
 	if reply.Restart != 0 {
 		l.number = checkin.NewNumber(reply.Restart, 0)
