@@ -96,6 +96,7 @@ Figures here are from its tests, in which 300 model batteries check in every 15 
 |---|---|
 | **A plan says apart what power to keep free, and what charge to have** | One figure for both, as first designed. Charge needs 2 h 20 min of notice, so a battery would have sold less FCR-D for that long before each hour of FCR-N. Power is now kept from a minute before |
 | **A share goes by reach, and whoever checks in fills a gap** | Going by offers, which we built first. Offers follow the sale, so as it halved, the later homes' parts grew: 26 s later they held 125% of it. By reach they hold under 102% |
+| **Homes that can fill their rooms divide what the others lack** | Rooms by reach alone, which we built first. A home offers no more than its room, so empty batteries blocked charged ones. In the first run of the whole simulator, 70 homes held 57% of 30 kW while the charged ones had power to spare |
 | **A cut that does not yet fit under the ceiling gets only the rest of the lease** | Cutting each home to what fits. As a sale halves, the first half of the homes would lose everything, and the floor would undershoot by the acknowledgements that were on their way |
 | **A home's first request gets no plan** | Granting at once, which we built first. The first homes to be heard seemed to be the only ones, kept all their power from dips, and took the whole sale. Two minutes later some homes still had none. Arming from cold now takes a third check-in |
 | **An assignment has its account already recalled, as though every shard were silent** | A limit for the region. Two shards could each have been under it, and together over the sale, while the fleet group was away. This is the same `Move`, so there is no second rule |

@@ -42,14 +42,15 @@ func (h *home) append(b []byte) []byte {
 		return b
 	}
 	b = wire.Uint(wire.Uint(wire.Uint(h.sent.append(h.held.append(b)), h.sureUntil/tick), h.offer), h.reach)
-	return wire.Flags(wire.Uint(wire.Uint(b, h.room), h.coming), h.confirm)
+	return wire.Flags(wire.Uint(wire.Uint(wire.Uint(b, h.room), h.coming), h.clearedBy/tick), h.confirm, h.lacks)
 }
 
 func readHome(r *wire.Reader) (h home) {
 	if h.heardUntil = readTicks(r); h.heardUntil != 0 {
 		h.held, h.sent, h.sureUntil = readGrant(r), readGrant(r), readTicks(r)
 		h.offer, h.reach, h.room, h.coming = readWatts(r), readWatts(r), readWatts(r), readWatts(r)
-		r.Flags(&h.confirm)
+		h.clearedBy = readTicks(r)
+		r.Flags(&h.confirm, &h.lacks)
 	}
 	return h
 }

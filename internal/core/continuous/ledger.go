@@ -58,6 +58,9 @@ type home struct {
 	// These went with the last plan that it was sent.
 	room, coming unit.Watts
 	confirm      bool
+	// lacks says that it offers less than its room, though it has had until clearedBy, on the slow clock, to free that.
+	lacks     bool
+	clearedBy unit.Instant
 }
 
 // newest returns the share of the last plan that it was sent.
@@ -79,6 +82,8 @@ type totals struct {
 	floor, ceiling unit.Watts
 	// planned is what the floor will be, once every plan has been acknowledged.
 	planned, offered, reach unit.Watts
+	// lackingOffers and lackingReach are those of the homes that cannot fill their rooms.
+	lackingOffers, lackingReach unit.Watts
 	// offering counts the homes with any reach, and heard all those of which anything is yet to expire.
 	offering, heard int
 }
@@ -87,6 +92,9 @@ func (t *totals) count(h *home, sign int) {
 	w := unit.Watts(sign)
 	t.floor, t.ceiling = t.floor+w*h.floor(), t.ceiling+w*max(h.held.watts, h.sent.watts)
 	t.planned, t.offered, t.reach = t.planned+w*min(h.newest(), h.offer), t.offered+w*h.offer, t.reach+w*h.reach
+	if h.lacks {
+		t.lackingOffers, t.lackingReach = t.lackingOffers+w*h.offer, t.lackingReach+w*h.reach
+	}
 	if h.reach > 0 {
 		t.offering += sign
 	}

@@ -30,7 +30,7 @@ const (
 // A battery keeps the protocol as docs/protocol.md gives it, and shares no code with the ledger.
 type battery struct {
 	about          Home
-	reach          unit.Watts
+	reach, lacks   unit.Watts
 	plan           plan.Continuous
 	version, asked checkin.Number
 	expires, next  unit.Instant
@@ -48,7 +48,7 @@ func (b *battery) request(now unit.Instant) checkin.Request {
 	b.asked++
 	q := checkin.Request{Number: b.asked, AckOnly: b.acks, Continuous: checkin.ContinuousState{Product: plan.FCRN, Reach: b.reach}}
 	if s := &q.Continuous; now < b.expires {
-		s.Version, s.Watts, s.Left, s.Offer = b.version, b.plan.Watts, b.expires.Sub(now).Truncate(time.Millisecond), min(b.reach, b.plan.Reserved())
+		s.Version, s.Watts, s.Left, s.Offer = b.version, b.plan.Watts, b.expires.Sub(now).Truncate(time.Millisecond), min(max(b.reach-b.lacks, 0), b.plan.Reserved())
 	}
 	return q
 }
@@ -222,6 +222,28 @@ func TestTheFirstHomesToBeHeardKeepNoMoreThanTheirPartsFromDips(t *testing.T) {
 	s.holds(200_000)
 }
 
+func TestBatteriesWithChargeTakeOverFromThoseWithout(t *testing.T) {
+	s := newStreet(t, 11, 300)
+	for i := range 150 {
+		s.batteries[i].lacks = s.batteries[i].reach - s.watts(300)
+	}
+	s.armedFor(200_000)
+	if least := s.run(10 * time.Minute); least < 200_000 || s.offered > 230_000 {
+		t.Errorf("with half of the batteries nearly empty, the floor fell to %d W, and homes offer %d W", least, s.offered)
+	}
+	for i := range 150 {
+		s.batteries[i].lacks = 0
+	}
+	if least := s.run(5 * time.Minute); least < 200_000 {
+		t.Errorf("as they charged, the floor fell to %d W", least)
+	}
+	for i, b := range s.batteries {
+		if part := b.reach * 200_000 / s.reach; b.plan.Reserved() > part.Percent(115) {
+			t.Fatalf("once all have charge, home %d still keeps %d W from dips, where its part is %d W", i, b.plan.Reserved(), part)
+		}
+	}
+}
+
 func TestAChangeOfSaleTakesOneCheckInAndLeavesNoGap(t *testing.T) {
 	s := newStreet(t, 2, 300).armedFor(400_000)
 	s.sell(200_000)
@@ -383,6 +405,7 @@ func TestTheSumsHoldWhateverBecomesOfPackets(t *testing.T) {
 			s.sell(sale)
 			for range 5 {
 				b := &s.batteries[s.dice.IntN(len(s.batteries))]
+				b.lacks = s.watts(rating) / 2
 				b.reach, b.silent, b.about.Leaving = s.watts(rating), s.dice.IntN(4) == 0, s.dice.IntN(8) == 0
 			}
 			if s.dice.IntN(5) == 0 { // a failover that nothing bounds

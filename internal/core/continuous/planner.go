@@ -18,6 +18,8 @@ const (
 	stillPercent = 2
 	// sparePercent of what is wanted is the room that homes are asked to keep, so that some can take over from others.
 	sparePercent = 110
+	// A home lacks charge if it offers under fullPercent of its room. After that has grown, it has clearing to take the power from its plan for dips.
+	fullPercent, clearing = 95, 10 * time.Second
 	// tallyPace is the mean time between two homes' turns to send their tallies.
 	tallyPace = 72 * time.Millisecond
 	// soon is when a home is to come back that has been told to make room for a share which is wanted now.
@@ -72,6 +74,7 @@ func (l *Ledger) CheckIn(position int, q *checkin.Request, about Home, next time
 	if about.Leaving {
 		h.reach = 0
 	}
+	h.lacks = h.offer < h.room.Percent(fullPercent) && (h.lacks || l.slow >= h.clearedBy)
 	// Until all have been heard, as after an outage, the first would seem to be the only ones. They would keep all their power from dips.
 	if q.AckOnly || !known && h.held.watts == 0 {
 		return next
@@ -98,7 +101,8 @@ func (l *Ledger) grant(h *home, q *checkin.Request, leaving bool) {
 			return
 		}
 	}
-	h.room, h.coming = l.toKeep(h.room, h.reach, max(terms.Room, usable)), l.toKeep(h.coming, h.reach, max(terms.Coming, usable))
+	l.keepRoom(h, max(terms.Room, usable).Percent(sparePercent))
+	h.coming = max(h.room, steady(h.coming, portion(h.reach, terms.Coming.Percent(sparePercent), l.reach+h.reach), h.reach))
 	watts, fits := l.share(h, usable, leaving), max(perMille(usable, limitPerMille)-l.ceiling, 0)
 	if leaving {
 		fits = 0
@@ -144,13 +148,26 @@ func (l *Ledger) share(h *home, usable unit.Watts, leaving bool) unit.Watts {
 	return min(max(min(part, h.room), needed), h.offer)
 }
 
-// toKeep returns the room that a home is to keep for its part of some watts.
-func (l *Ledger) toKeep(old, reach, wanted unit.Watts) unit.Watts {
-	part := portion(reach, wanted.Percent(sparePercent), l.reach+reach)
-	if near(old, part) && old <= reach {
+// keepRoom sets the power that a home is to keep free, so that all offers come to what is wanted. Each keeps its part by reach.
+// Those that can fill their rooms also divide what the others lack.
+func (l *Ledger) keepRoom(h *home, wanted unit.Watts) {
+	filled := portion(h.reach, max(wanted-l.lackingOffers, 0), l.reach-l.lackingReach+h.reach)
+	if h.lacks {
+		filled = min(filled, h.offer.Percent(sparePercent)) // any more would only be lost to dips
+	}
+	room := steady(h.room, max(filled, portion(h.reach, wanted, l.reach+h.reach)), h.reach)
+	if room.Percent(fullPercent) > h.room {
+		h.clearedBy = l.after(clearing)
+	}
+	h.room = room
+}
+
+// steady returns next, unless old is near it and within a bound.
+func steady(old, next, most unit.Watts) unit.Watts {
+	if near(old, next) && old <= most {
 		return old
 	}
-	return part
+	return next
 }
 
 // Grant returns what goes in the reply to a home's newest request. A request that is sent again gets the same plan (promise 3).
