@@ -110,3 +110,9 @@ Once a sale has settled, ten minutes of calm ask for no acknowledgement, and the
 **Found on the way.** A gateway keeps replies of up to 63 bytes, and learnt nothing from a longer one, not even its number. That was rare, but a continuous plan adds about 20 bytes to every renewal. It now keeps the number, and the shard repeats the reply.
 
 **What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A file with both kinds of result is two commands, after a rehearsal of each.
+
+**Not yet measured.**
+
+- The wait in `busy` with every battery selling. A storm's requests and replies have no continuous part, but its renewals do, and each shard's entry does a little more.
+- How far the power sags while a cut-off region is handed over. Each lease's room takes two steps of the lender to arrive, so we expect a few seconds' worth. Nothing plans a surplus for that, as loans for dips do.
+- What lending costs with hundreds of regions. Each step that moves room is a new fleet config, up to twice a second while a region is short, and each assignment works out a `Move` for its whole group.
