@@ -285,3 +285,29 @@ func TestTheLongestTraceAndTalliesFitARequest(t *testing.T) {
 		t.Errorf("the longest has %d bytes", longest)
 	}
 }
+
+// Promises 1 and 9.
+func TestOnlyTheLineFollowsItsTestAndOnlyWithinItsLimit(t *testing.T) {
+	for most, want := range map[unit.Watts]unit.Watts{1000: 1000, 999: 0} {
+		for _, real := range []unit.Millihertz{49_850, 50_150} {
+			r := newLineRig(plan.FCRN)
+			r.config.Authority = checkin.PublicKey(authority.Public().(ed25519.PublicKey))
+			r.boot()
+			r.play(5*time.Second, plan.Nominal)
+			test := warrant.Test{
+				Start: r.offset.Add(time.Duration(r.now) + time.Second), Shards: []checkin.ShardID{r.config.ID.Shard()}, MostWatts: most, Continuous: true,
+				Signal: warrant.Signal{Points: []warrant.Point{{Frequency: 49_500}, {At: time.Hour, Frequency: 49_500}}},
+			}
+			r.hearOfTest(r.now, &checkin.Reply{Test: string(test.Sign(authority))})
+			if r.play(5*time.Minute, 50_050); r.ContinuousSetpoint(r.now) != want || r.Activated() || r.Frequency() != 50_050 {
+				t.Errorf("with a limit of %d W it gives %d W, and reads %v", most, r.ContinuousSetpoint(r.now), r.Frequency())
+			}
+			if tally := r.UnsavedTallies()[0]; tally.OwedUp > 0 || tally.Offered > 20 {
+				t.Errorf("its tally is %+v", tally)
+			}
+			if r.play(time.Second, real); r.ContinuousSetpoint(r.now) != plan.FCRN.At(1000, real) || r.TestsLine() {
+				t.Errorf("at a real %v it gives %d W", real, r.ContinuousSetpoint(r.now))
+			}
+		}
+	}
+}
