@@ -61,4 +61,6 @@ func TestATestIsOrderedOnlyWithinItsLimits(t *testing.T) {
 	g.must(Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, MaxTestShare+1, 100)}}})
 	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})
 	refused(order(key, time.Minute, north.Shards...), "would disturb the grid")
+	g.Config.Continuous = contract.ContinuousSales{continuousSale("coast", 0, 24*time.Hour, MaxTestShare)} // which follows the signal too
+	refused(order(key, time.Minute, coast.Shards...), "would disturb the grid")
 }
