@@ -30,7 +30,13 @@ func Judge(folder history.Folder) (*Summary, error) {
 		}
 	}
 	totals.accumulate()
-	return (&fleet{world: w, totals: totals, findings: all}).summarise(), nil
+	continuous, err := judgeContinuous(folder, w, totals, all)
+	if err != nil {
+		return nil, err
+	}
+	summary := (&fleet{world: w, totals: totals, findings: all}).summarise()
+	summary.Continuous = continuous
+	return summary, nil
 }
 
 // judgeLanes judges every device, one lane to a core.

@@ -73,6 +73,9 @@ func (s *Summary) Print(w io.Writer) {
 		line("%s\t%.4g\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f%%", r.Name, r.MW, 100*r.DeliverableMin, 100*r.ReportedMin, 100*r.ReportedEnd, 100*r.InForceMax)
 	}
 	line("\nThe fleet's reserve was %.1f%% at the least, at %.1f s. %s", 100*s.Fleet.DeliverableMin, s.Fleet.DeliverableMinAtS, s.Fleet.Freshness())
+	if s.Continuous != nil {
+		line("%v", s.Continuous)
+	}
 	line("\ntime\tp50\tp99\tp99.9\tmost")
 	printTimes(table, "to act", s.ActMS)
 	printStorms(table, s.Storms)

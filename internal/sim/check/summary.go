@@ -63,6 +63,8 @@ type Summary struct {
 
 	Recoveries []Recovery `json:"recoveries"`
 	Changes    []Change   `json:"changes,omitempty"`
+	// Continuous is nil unless such a product was sold. Its breaches are among Promises.
+	Continuous *Continuous `json:"continuous,omitempty"`
 
 	Nodes        []Node  `json:"nodes"`
 	HostLagMSMax float64 `json:"host_lag_ms_max"`

@@ -17,6 +17,8 @@ type Settlement struct {
 	Events []Event `json:"events"`
 	// Unmatched are the activations that were listed as fitting no event.
 	Unmatched []ReportID `json:"unmatched"`
+	// Quarters is nil unless a continuous product was sold.
+	Quarters *Quarters `json:"quarters,omitempty"`
 }
 
 // An Event is one event's final statement.

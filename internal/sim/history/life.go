@@ -29,6 +29,7 @@ type Life struct {
 
 	From, Until Time // it was watched between these
 	Records     []Record
+	Continuous  []ContinuousRecord
 }
 
 // maxLaneDevices keeps a damaged file from making the reader allocate without bound.
@@ -52,7 +53,7 @@ func ReadLane(folder Folder, host, lane int, visit func(*Life)) error {
 		if len(device.records) == 0 || Kind(device.records[0]) != Introduced {
 			return fmt.Errorf("%s: device %d was not introduced first", name, i)
 		}
-		life = Life{Until: until, Records: life.Records[:0]}
+		life = Life{Until: until, Records: life.Records[:0], Continuous: life.Continuous[:0]}
 		life.unpack(device.records)
 		visit(&life)
 	}
@@ -153,6 +154,9 @@ func (l *Life) unpack(packed []byte) {
 			continue
 		case Slow:
 			l.Slow = true
+			continue
+		case Stated, Tallied, Granted, TalliesSaved, Takes, Follows, Sustains:
+			l.Continuous = append(l.Continuous, unpackContinuous(at, r.Kind, &f))
 			continue
 		case Said:
 			r.Ago = time.Duration(f.next())

@@ -43,6 +43,8 @@ type Run struct {
 	Changes []Change `json:"changes,omitempty"`
 	// Moves are in order.
 	Moves []Move `json:"moves,omitempty"`
+	// Continuous is nil unless such a product was sold.
+	Continuous *Continuous `json:"continuous,omitempty"`
 
 	// Frequency is the grid's, as points joined by straight lines. It is constant before the first and
 	// after the last.
@@ -217,6 +219,9 @@ type Capacity struct {
 	Offered unit.Watts `json:"offered_w,omitempty"`
 	// Partial says that the answer reported one of the region's shards as lacking.
 	Partial bool `json:"partial,omitempty"`
+	// These are what it had armed of a continuous product, and what it might have in force, with its loans.
+	ContinuousArmed unit.Watts `json:"continuous_armed_w,omitempty"`
+	ContinuousRoom  unit.Watts `json:"continuous_room_w,omitempty"`
 }
 
 // WriteCalls writes calls.json. Calls may overlap, and be in any order.

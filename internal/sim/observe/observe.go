@@ -85,6 +85,9 @@ func (o *Observer) Watch(ctx context.Context) {
 		all.Go(func() { o.eachStep(ctx, o.addRegions) })
 		all.Go(func() { o.eachStep(ctx, o.moveDevices) })
 	}
+	if o.scenario.Continuous != nil {
+		all.Go(func() { o.sellContinuous(ctx) })
+	}
 	if o.AddNode != nil {
 		all.Go(func() { o.eachStep(ctx, o.addNodes) })
 	}
@@ -137,7 +140,7 @@ func (o *Observer) Write(folder history.Folder, nodes []history.Node) error {
 		Droop: s.Contract.Product == contract.Droop, Lease: s.Contract.Lease, Sustain: s.Contract.Sustain,
 		SlowRestore: s.Contract.SlowRestore || slices.ContainsFunc(s.Products(), contract.Product.NeedsSlowRestore),
 		NoiseHz:     s.Fleet.NoiseHz, RTT: s.Network.RTT, Faults: slices.Clone(o.faults), Reboots: o.Reboots, Nodes: nodes, Changes: changes(s, o.taken),
-		Products: definitions(s, s.Sales()[0]), Moves: o.moves,
+		Products: definitions(s, s.Sales()[0]), Moves: o.moves, Continuous: continuousSales(s),
 	}
 	for _, r := range s.Regions {
 		run.Regions = append(run.Regions, history.Region{Name: r.Name, Devices: s.EnrolledBy(len(s.Growth), r), Share: r.Share(), Cover: &s.Contract.Cover, Group: r.Group})

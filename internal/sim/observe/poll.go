@@ -54,6 +54,7 @@ func (o *Observer) askCapacity(ctx context.Context, node int) {
 			Region: r.Name, Armed: r.Armed, Borrowed: r.Borrowed, Lent: r.Lent, LoansUnknown: r.LoansUnknown, Offered: r.Offered, Partial: r.Unknown > 0,
 		})
 	}
+	noteContinuous(&call, capacity.Continuous)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.calls = append(o.calls, call)

@@ -72,6 +72,9 @@ func (o *Observer) settle(ctx context.Context) (history.Settlement, error) {
 	for _, a := range strays.Activations {
 		s.Unmatched = append(s.Unmatched, history.ReportID{Device: uint64(a.Device), Number: uint64(a.Number)})
 	}
+	if s.Quarters, err = o.quarters(ctx); err != nil {
+		return s, err
+	}
 	if partial || len(strays.Lacking) > 0 {
 		return s, ErrPartial
 	}
