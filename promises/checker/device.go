@@ -71,24 +71,29 @@ func (a *activation) checkpointed(lag int64) int64 {
 }
 
 // falseNotes says what is wrong with the baseline or the assumed energy of a record that holds only this activation.
-func (a *activation) falseNotes(r row, lag int64) string {
+func (a *activation) falseNotes(r row, lag int64, followed line) string {
 	if r[notedField] == 0 {
 		return "its record has no notes"
 	}
 	if len(a.gave) == 0 || a.misread || a.diskAt != never || a.ended == never {
 		return ""
 	}
-	var assumed, steps float64 // no meter sees the draw that was stopped
+	var assumed, moved, steps float64 // no meter sees the draw that was stopped
 	var last int64
 	for _, g := range a.gave {
-		assumed += float64(min(g.watts, max(g.baseline, 0))) * seconds(g.to-g.from)
+		asked := followed.asked(g.from-second, g.to)
+		least, most := min(g.watts, max(g.baseline-slices.Max(asked), 0)), min(g.watts, max(g.baseline-slices.Min(asked), 0))
+		assumed, moved = assumed+float64(least+most)/2*seconds(g.to-g.from), moved+float64(most-least)/2*seconds(g.to-g.from)
 		steps, last = steps+math.Abs(float64(g.watts-last)), g.watts
 	}
 	assumed = min(assumed, float64(r[2])/1000) // the rule energy judges a record that is short
-	if stated := float64(r[assumedField]) / 1000; math.Abs(stated-assumed) > 0.02*assumed+steps*seconds(100*ms+lag) {
+	if stated := float64(r[assumedField]) / 1000; math.Abs(stated-assumed) > 0.02*assumed+moved+steps*seconds(100*ms+lag) {
 		return fmt.Sprintf("%.0f J are called assumed, and %.0f J were", stated, assumed)
 	}
-	if a.started && !slices.ContainsFunc(a.gave, func(g given) bool { return g.baseline == r[baselineField] || g.before == r[baselineField] }) {
+	if a.started && !slices.ContainsFunc(a.gave, func(g given) bool {
+		asked := followed.asked(g.from, g.to)
+		return slices.Contains(asked, g.baseline-r[baselineField]) || slices.Contains(asked, g.before-r[baselineField])
+	}) {
 		return fmt.Sprintf("its baseline is given as %d W, and was %d W", r[baselineField], a.gave[0].baseline)
 	}
 	return ""
@@ -105,6 +110,7 @@ func (w *world) replay(records []record, host hostFile) {
 		w.liar(records)
 		return
 	}
+	records, followed := apart(records)
 	id, region, fallback := records[0].f[0], int(records[0].f[1]), curve(records[0].f[4])
 	var (
 		sentAt, grants, byRequest          = map[int64]int64{}, map[int64]grant{}, map[int64]int64{}
@@ -652,7 +658,7 @@ func (w *world) replay(records []record, host hostFile) {
 			fail("settlement", "its record does not fold its saved activations: "+record)
 		case n > 0:
 			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); host.Notes && most == 1 && i >= 0 {
-				if why := acts[i].falseNotes(rows[0], w.lag); why != "" {
+				if why := acts[i].falseNotes(rows[0], w.lag, followed); why != "" {
 					fail("baseline", why+": "+record)
 				}
 			}

@@ -34,7 +34,8 @@ type runFile struct {
 		At int64 `json:"at_ns"`
 		Hz float64
 	}
-	Faults []fault
+	Faults     []fault
+	Continuous *continuousSales
 }
 
 type fault struct {
@@ -67,7 +68,8 @@ type hostFile struct {
 }
 
 type settlementFile struct {
-	Events []struct {
+	Quarters struct{ Records []quarterRecord }
+	Events   []struct {
 		Start    int64 `json:"start_ms"`
 		End      int64 `json:"end_ms"`
 		Partial  bool
@@ -83,11 +85,13 @@ type call struct {
 	Start, End int64
 	Armed      int64 `json:"armed_w"` // the fleet's
 	Regions    []struct {
-		Region   string
-		Armed    int64 `json:"armed_w"`
-		Borrowed int64 `json:"borrowed_w"`
-		Unknown  bool  `json:"loans_unknown"`
-		Partial  bool
+		Region     string
+		Armed      int64 `json:"armed_w"`
+		Borrowed   int64 `json:"borrowed_w"`
+		Unknown    bool  `json:"loans_unknown"`
+		Continuous int64 `json:"continuous_armed_w"`
+		Room       int64 `json:"continuous_room_w"`
+		Partial    bool
 	}
 }
 
@@ -99,8 +103,8 @@ const lies, claimed, misreads, rolledBack, responds, said, filed, bounded, stops
 const cutOff, merged, extra, drew, brings, commanded, slow = 22, 23, 24, 25, 26, 27, 28
 
 var (
-	kinds  = strings.Fields("closed introduced sent reported got holds began ended power able limited off on lies claimed misreads rolled-back responds said filed bounded stops cut-off merged extra drew brings commanded slow")
-	fields = [...]int{0, 7, 2, 4, 6, 2, 2, 0, 2, 1, 1, 0, 0, 1, 6, 2, 3, 0, 1, 1, 6, 0, 1, 1, 2, 1, 1, 2, 0}
+	kinds  = strings.Fields("closed introduced sent reported got holds began ended power able limited off on lies claimed misreads rolled-back responds said filed bounded stops cut-off merged extra drew brings commanded slow stated tallied granted tallies-saved takes follows sustains")
+	fields = [...]int{0, 7, 2, 4, 6, 2, 2, 0, 2, 1, 1, 0, 0, 1, 6, 2, 3, 0, 1, 1, 6, 0, 1, 1, 2, 1, 1, 2, 0, 3, 4, 3, 1, 2, 3, 1}
 )
 
 // The outcomes of a statement's records that hold no report.

@@ -78,6 +78,8 @@ type world struct {
 	clueless   bool    // nodes lost their monotonic clocks, in a run in which the meter failed too
 	largest    []int64 // each region's highest rating
 
+	line continuous
+
 	mu            sync.Mutex
 	broken        map[string]int
 	seen          map[int64]bool
@@ -289,6 +291,7 @@ func main() {
 	w.trace(end)
 	newSeries := func(step int64) series { return series{from, step, make([]int64, (end-from)/step+2)} }
 	w.requests = newSeries(ms)
+	w.beginContinuous(settlement.Quarters.Records, newSeries)
 	w.byLevel = make([][levels]series, len(w.parts))
 	w.given = map[form]series{}
 	w.findOutlasted(newSeries)
@@ -376,6 +379,7 @@ func main() {
 					}
 				}
 				w.replay(records, host)
+				w.replayContinuous(records)
 			}
 			<-room
 			lanes.Done()
@@ -468,7 +472,9 @@ func main() {
 	for _, watts := range w.sum[acknowledged][len(w.Regions)].v {
 		acknowledgedJ += float64(watts) * seconds(ms)
 	}
-	line, err := json.Marshal(figures{
+	followed := w.endContinuous(calls)
+	verdict, err := json.Marshal(figures{
+		"continuous":     followed,
 		"acknowledged_j": math.Ceil(acknowledgedJ), "name": w.Name, "broken": w.broken, "devices": devices, "activations": len(w.acts), "act_ms": ranks(w.actTimes),
 		"capacity": capacity, "saved_reports": w.saved, "events": len(w.statements), "records": rows, "missing_records": outcomes[missing],
 		"unplaced_records": outcomes[unplaced], "excluded_records": outcomes[excluded], "counts": w.tally, "syncs_watched": w.syncs != nil,
@@ -477,6 +483,6 @@ func main() {
 		"contract_mw": mw(contract), "deliverable_min_mw": mw(least), "deliverable_min_at_s": seconds(leastAt), "deliverable_under_97_s": seconds(under),
 	})
 	must(err == nil, err)
-	fmt.Printf("%s\n", line)
+	fmt.Printf("%s\n", verdict)
 	os.Exit(int(count(len(w.broken) > 0)))
 }

@@ -33,15 +33,51 @@ func (s *course) lease(from, until time.Duration, watts int64) {
 	s.set(max(from, until), 0)
 }
 
-func (s course) extremes(within span) (least, most int64) {
-	i := sort.Search(len(s), func(i int) bool { return s[i].at > within.from })
-	if i > 0 {
-		least, most = s[i-1].watts, s[i-1].watts
+// around returns the watts at the start of a span, and the steps from then to its very end.
+func (s course) around(within span) (first int64, later course) {
+	from := sort.Search(len(s), func(i int) bool { return s[i].at > within.from })
+	if from > 0 {
+		first = s[from-1].watts
 	}
-	for ; i < len(s) && s[i].at <= within.to; i++ {
-		least, most = min(least, s[i].watts), max(most, s[i].watts)
+	to := from
+	for to < len(s) && s[to].at <= within.to {
+		to++
+	}
+	return first, s[from:to]
+}
+
+func (s course) extremes(within span) (least, most int64) {
+	least, later := s.around(within)
+	most = least
+	for _, step := range later {
+		least, most = min(least, step.watts), max(most, step.watts)
 	}
 	return least, most
+}
+
+func (s course) values(within span) []int64 {
+	first, later := s.around(within)
+	values := []int64{first}
+	for _, step := range later {
+		values = append(values, step.watts)
+	}
+	return values
+}
+
+// lineAsked returns what the device's continuous plan asked for. An event's baseline is the commanded one, less that.
+func (d *device) lineAsked() (asked course) {
+	for _, r := range d.life.Continuous {
+		if r.Kind == history.Follows {
+			asked = append(asked, step{r.At.Sub(d.Zero), r.Asked})
+		}
+	}
+	for _, r := range d.life.Records {
+		if r.Kind == history.Off && len(asked) > 0 {
+			off := r.At.Sub(d.Zero)
+			asked = slices.Insert(asked, sort.Search(len(asked), func(i int) bool { return asked[i].at > off }), step{at: off})
+		}
+	}
+	return asked
 }
 
 func (s course) least(within span) int64 { least, _ := s.extremes(within); return least }

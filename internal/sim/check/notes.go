@@ -79,15 +79,21 @@ type trueNotes struct {
 func (d *device) addTrueNotes(t *trueNotes, r *report) {
 	a := &d.activations[r.activation]
 	var recorded, whole float64
-	commanded := false
+	commanded, line := false, d.lineAsked()
 	for _, m := range d.during(a.span) {
 		// What a home would have drawn is assumed. What it exports besides is metered.
-		watts, from := float64(min(m.delivered, max(m.baseline, 0))), max(m.from, a.from)
-		whole += watts * (min(m.to, a.to) - from).Seconds()
-		recorded += watts * max(min(m.to, a.to, a.recorded)-from, 0).Seconds()
+		assumed := func(onLine int64) float64 { return float64(min(m.delivered, max(m.baseline-int32(onLine), 0))) }
+		least, most := line.extremes(span{m.from - actWithin, m.to})
+		from := max(m.from, a.from)
+		whole += assumed(least) * (min(m.to, a.to) - from).Seconds()
+		recorded += assumed(most) * max(min(m.to, a.to, a.recorded)-from, 0).Seconds()
 		if m.asked > 0 {
-			t.baselines, commanded = append(t.baselines, m.baseline), commanded || m.from < a.recorded
-			t.baselines = append(t.baselines, d.commandedBefore(m.from)...)
+			commanded = commanded || m.from < a.recorded
+			for _, resting := range append([]int32{m.baseline}, d.commandedBefore(m.from)...) {
+				for _, onLine := range line.values(span{m.from - time.Nanosecond, m.from}) {
+					t.baselines = append(t.baselines, resting-int32(onLine))
+				}
+			}
 		}
 	}
 	_, uncertainty := d.joules(a.span)
