@@ -135,6 +135,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	if o.Draw = following; o.Gives != [len(sides)]unit.Watts{} {
 		o.Draw = limits.cut(o.Baseline - o.Gives[plan.Low] + o.Gives[plan.High])
 	}
+	m.line.noteRest(o.Resting() - o.Gives[plan.Low] + o.Gives[plan.High])
 	moved := o.Draw - steady
 	if !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
 		m.movedAt = now

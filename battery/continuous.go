@@ -110,7 +110,7 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 		return device.ContinuousReading{Draw: in.Draw, Baseline: in.Draw}
 	}
 	r := device.ContinuousReading{
-		Draw: in.Draw - m.line.offset, Baseline: o.Resting() - o.Gives[plan.Low] + o.Gives[plan.High],
+		Draw: in.Draw - m.line.offset, Baseline: m.line.baseline(in.Draw - m.line.offset - o.Line),
 		Offer: in.lentBesideEvents(), Reach: in.Holdings[plan.Low].Lent,
 	}
 	if m.lineDrill.on { // the operators judge the line and its restoring as one

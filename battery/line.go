@@ -25,8 +25,10 @@ type line struct {
 	// wanted is the draw that this comes to, after fading. draw is what the limits left of it.
 	wanted, draw unit.Watts
 	// spans have the least and the most of draw in the followTime that began at since, and in the one before.
-	spans [2]Bounds
-	since unit.Instant
+	// rests have the same of all else in the command.
+	spans, rests [2]Bounds
+	rest         unit.Watts
+	since        unit.Instant
 	// offset is the battery's, as it was when the line last asked for next to nothing. At any other time,
 	// a shortfall in following the line would pass for an offset.
 	offset unit.Watts
@@ -68,9 +70,21 @@ func (l *line) note(now unit.Instant, draw unit.Watts, last *Order) unit.Watts {
 	steady := last.Draw - l.draw + draw
 	if now.Sub(l.since) >= followTime {
 		l.spans, l.since = [2]Bounds{{l.draw, l.draw}, l.spans[0]}, now
+		l.rests = [2]Bounds{{l.rest, l.rest}, l.rests[0]}
 	}
 	l.draw, l.spans[0] = draw, Bounds{min(l.spans[0].Least, draw), max(l.spans[0].Most, draw)}
 	return steady
+}
+
+// noteRest takes what a new command would have been without the line.
+func (l *line) noteRest(rest unit.Watts) {
+	l.rest, l.rests[0] = rest, Bounds{min(l.rests[0].Least, rest), max(l.rests[0].Most, rest)}
+}
+
+// baseline returns what the battery would draw without the line. After a step of anything else it may be anywhere on its way,
+// and that distance is no part of what the line gave (promise 10).
+func (l *line) baseline(lessLine unit.Watts) unit.Watts {
+	return Bounds{min(l.rests[0].Least, l.rests[1].Least), max(l.rests[0].Most, l.rests[1].Most)}.cut(lessLine)
 }
 
 // recently returns the commands that the battery may still be obeying, if only the line has moved them.

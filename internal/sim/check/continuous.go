@@ -277,9 +277,10 @@ func (f *lineFleet) publishedRoom(region int, s span) (watts float64) {
 	return watts
 }
 
-// distance returns how far the fleet's power was from all that the line had asked for within the product's speed, as a part of the sale.
-func (f *lineFleet) distance(t time.Duration, sold float64) float64 {
-	low, high := f.trace.extremes(t-f.terms.fullWithin, t)
+// distance returns how far the fleet's power was from all that the line had asked for within the product's speed, as a part
+// of the sale. doubt is how well the time is known.
+func (f *lineFleet) distance(t, doubt time.Duration, sold float64) float64 {
+	low, high := f.trace.extremes(t-f.terms.fullWithin-doubt, t+doubt)
 	power, _ := f.over(fleetWide, span{t, t}, gives)
 	return max(f.terms.part(high)-power/sold, power/sold-f.terms.part(low), 0)
 }
@@ -300,7 +301,7 @@ func (f *lineFleet) measure() {
 		held, _ := f.over(fleetWide, span{t, t}, sustained)
 		c.SoldS++
 		c.Held += float64(count(held >= enough*owed))
-		c.Error += f.distance(t, sold)
+		c.Error += f.distance(t, 0, sold)
 		c.Logged += float64(count(logs[t/time.Second] == len(f.Regions)))
 		c.HeldEnd = held / sold
 	}

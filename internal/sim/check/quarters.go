@@ -18,6 +18,8 @@ const (
 	quarterEdge = 4 * time.Second
 	// logWithin is how early or late a second of the measured log may be: its date's doubt, and the second itself.
 	logWithin = 3 * time.Second
+	// scoreWithin is how far a score may be from the true error, as a part of the sale.
+	scoreWithin = 0.01
 	// talliesWithin is how long a connected home in a small fleet may keep a tally: its turn comes each minute, and then its check-in.
 	talliesWithin = 2*time.Minute + afterCut
 )
@@ -180,7 +182,7 @@ func (f *lineFleet) checkScores() {
 		if score.Error == nil || score.Group != "" || slices.ContainsFunc(f.Regions, func(r history.Region) bool { return r.Group != "" }) {
 			continue
 		}
-		var strayed, owed, n float64
+		var least, most, owed, n float64
 		for t := max(from, 0) + time.Second/2; t < from+quarter; t += time.Second {
 			sold, _ := f.sold(fleetWide, span{t, t})
 			if t >= f.Duration && sold > 0 {
@@ -188,15 +190,16 @@ func (f *lineFleet) checkScores() {
 				break
 			}
 			if sold > 0 {
-				strayed, owed, n = strayed+sold*f.distance(t, sold), owed+sold, n+1
+				least, most, owed, n = least+sold*f.distance(t, logWithin, sold), most+sold*f.distance(t, 0, sold), owed+sold, n+1
 			}
 		}
 		if n == 0 || float64(score.Gaps) > n/100 {
 			f.found.Energy.cannotJudge("a quarter-hour's score has gaps, or outlasts the run")
 			continue
 		}
-		f.found.Energy.judge(math.Abs(*score.Error-strayed/owed) <= energyWithin+2*f.liars(fleetWide)*n/owed,
-			"the quarter-hour from %s is scored with an error of %.2f%%, and it was %.2f%%", seconds(from), 100**score.Error, 100*strayed/owed)
+		doubt := scoreWithin + 2*f.liars(fleetWide)*n/owed
+		f.found.Energy.judge(between{least/owed - doubt, most/owed + doubt}.has(*score.Error),
+			"the quarter-hour from %s is scored with an error of %.2f%%, and it was %.2f to %.2f%%", seconds(from), 100**score.Error, 100*least/owed, 100*most/owed)
 	}
 }
 

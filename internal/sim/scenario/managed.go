@@ -14,6 +14,8 @@ type Managed struct {
 	Prices []float64 `yaml:"prices,omitempty,flow"`
 	// Continuous says that their owners let them serve a continuous product too.
 	Continuous bool `yaml:"continuous,omitempty"`
+	// Charge, unless zero, is how full each begins, above its reserve. It spares a short run the hours of getting ready.
+	Charge float64 `yaml:"charge,omitempty"`
 }
 
 // madeUpPrices are a day's, with a peak in the morning and one in the evening that is worth exporting for.
@@ -32,6 +34,7 @@ func (m *Managed) review(r *review, homes Homes) {
 	r.need(homes == Measured, "fleet.managed", "only measured homes have a day to follow: set fleet.homes to measured")
 	r.part(m.Spot, "fleet.managed.spot")
 	r.part(m.SelfConsumption, "fleet.managed.self_consumption")
+	r.part(m.Charge, "fleet.managed.charge")
 	r.need(m.Spot+m.SelfConsumption <= 1.001, "fleet.managed", "the parts add up to %.3g: make them add up to 1 or less", m.Spot+m.SelfConsumption)
 	r.need(len(m.Prices)%24 == 0, "fleet.managed.prices", "there are %d: give 24 for each day", len(m.Prices))
 	for i, price := range m.Prices {

@@ -1,15 +1,102 @@
 package virtual
 
 import (
+	"fmt"
+	"math"
 	"testing"
+	"time"
 
+	"prearm/internal/sim/chaos"
 	"prearm/internal/sim/scenario"
+	"prearm/internal/sys/depth"
 )
 
-func TestFCRNIsFollowedLoggedAndRecorded(t *testing.T) {
-	s, err := scenario.Load("testdata/fcr-n.yaml")
+// demandLine demands every promise, and that the continuous product was held and followed at least so well.
+func (o outcome) demandLine(t *testing.T, held, strayed float64) {
+	t.Helper()
+	o.demandTimelyRecovery(t)
+	c := o.Continuous
+	t.Log(c)
+	o.demand(t, c.Held >= held && c.Error <= strayed, "want it held for %.1f%% of the time, within %.0f%%: %v", 100*held, 100*strayed, c)
+	o.demand(t, c.GivenJ > 0, "no record's energy was judged: %v", c)
+}
+
+// Of the sale's 30 minutes, only those between the end of the south's leases and the north's next check-ins may be short.
+func TestTheScenarioOfFCRN(t *testing.T) {
+	depth.SkipUnlessAudit(t)
+	s, err := scenario.Load("../../../scenarios/fcr-n.yaml")
 	must(t, err)
 	o := play(t, s, crash)
-	o.demandTimelyRecovery(t)
+	o.demandLine(t, 0.95, 0.03)
+	o.demand(t, o.Events == 2 && o.Continuous.Missing == 0, "there were %d events, and %v", o.Events, o.Continuous)
+}
+
+func TestContinuousSchedules(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	eachSeedUpTo(t, depth.Choose[uint64](1, 3, 100), func(t *testing.T, seed uint64) {
+		s := keptOr(t, chaos.WithContinuous(seed))
+		o := play(t, s, drawDeath(seed))
+		o.demandTimelyRecovery(t)
+		t.Log(o.Continuous)
+		// A liar may take a share and give nothing, and a faulty sensor may read a dip for ever.
+		o.demand(t, o.Continuous.HeldEnd >= 0.97 || o.Liars+o.FaultySensors > 0, "not recovered: it ends with %.1f%% of the sale held", 100*o.Continuous.HeldEnd)
+	})
+}
+
+// Every node is lost in the sale's fourth minute, and the backup is from its first. Homes send their tallies again.
+func TestFCRNOutlastsARestore(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	s, err := scenario.Load("testdata/fcr-n.yaml")
+	must(t, err)
+	s.Name, s.Faults, s.Duration = "fcr-n-restored", nil, 12*time.Minute
+	s.Continuous.Sales[1].For = 5 * time.Minute
+	s.Frequency.Points = []scenario.Point{{Hz: 50}, {At: 2 * time.Minute, Hz: 49.94}, {At: 5 * time.Minute, Hz: 50.07}, {At: 8 * time.Minute, Hz: 49.95}}
+	o := play(t, s, crash, at(2*time.Minute), backUp, at(5*time.Minute), on(destroy, 0, 1, 2, 3, 4), restore, on(start, 0, 1, 2, 3, 4))
+	o.demandRecovery(t)
 	t.Log(o.Continuous)
+	o.demand(t, o.Continuous.HeldEnd >= 0.97 && o.Continuous.Missing == 0, "it ends with %.1f%% held: %v", 100*o.Continuous.HeldEnd, o.Continuous)
+}
+
+// This is the week of TestManagedBatteriesKeepEveryPromiseThroughAMeasuredWeek, in pieces of four hours of which the last
+// two and a half are sold. About 110 of the 200 homes pass the probe.
+func TestFCRNIsFollowedThroughAMeasuredWeek(t *testing.T) {
+	depth.SkipUnlessAudit(t)
+	millihertz, prices := recordedColumn(t, "nordic-2025-03-03-week.csv", 0), recordedColumn(t, "se3-2025-03-03-prices.csv", 1)
+	const piece = 4
+	for hour := 0; hour < len(prices); hour += piece {
+		t.Run(fmt.Sprintf("day%d-%02d", hour/24+1, hour%24), func(t *testing.T) {
+			t.Parallel()
+			s := parsed(t, fmt.Sprintf(`
+name: fcr-n-week-%d
+seed: %[1]d
+duration: 4h
+contract: {product: nordic-fcr-d-up, lease: 120s, cover_percent: 0}
+regions: [{name: north, devices: 100, mw: 0}]
+fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true}}
+amendments: [{at: 90m, for: 3h, mw: {north: 0.06}}]
+continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.06}}]}`, hour, hour%24))
+			s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
+			play(t, s, crash).demandLine(t, 0.999, 0.03)
+		})
+	}
+}
+
+// recordedPoints plays one reading a second. The last two minutes are calm, so that every report is in.
+func recordedPoints(millihertz []float64) (points []scenario.Point) {
+	for second, off := range millihertz[:len(millihertz)-120] {
+		if !math.IsNaN(off) {
+			points = append(points, scenario.Point{At: time.Duration(second) * time.Second, Hz: 50 + off/1000})
+		}
+	}
+	return append(points, scenario.Point{At: time.Duration(len(millihertz)-110) * time.Second, Hz: 50})
+}
+
+func TestFCRNIsFollowedLoggedAndRecorded(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	s, err := scenario.Load("testdata/fcr-n.yaml")
+	must(t, err)
+	s.Faults = nil
+	o := play(t, s, crash)
+	o.demandLine(t, 0.99, 0.03)
+	o.demand(t, o.Continuous.Logged > 0.9 && o.Continuous.Missing == 0, "%v", o.Continuous)
 }

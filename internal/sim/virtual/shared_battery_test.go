@@ -3,7 +3,6 @@ package virtual
 import (
 	"encoding/csv"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -94,14 +93,7 @@ contract: {product: %v, lease: 120s}
 regions: [{name: north, devices: 200, mw: 0}]
 fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5}}
 amendments: [{at: 1h, for: 58m, mw: {north: 0.05}}, {at: 2h, for: 3h, mw: {north: 0.09}}]`, side, hour, fcrD[side], hour%24))
-				s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], nil
-				for second, off := range millihertz[hour*3600:][:piece*3600] {
-					if !math.IsNaN(off) && second < piece*3600-120 {
-						s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: time.Duration(second) * time.Second, Hz: 50 + off/1000})
-					}
-				}
-				// The last two minutes are calm, so that every report is in.
-				s.Frequency.Points = append(s.Frequency.Points, scenario.Point{At: s.Duration - 110*time.Second, Hz: 50})
+				s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
 				play(t, s, crash).demandCharge(t)
 			})
 		}

@@ -8,7 +8,7 @@ fleet:
   homes: measured
   start: "11:00"
   mix: {battery: 1, water_heater: 0, ev_charger: 0}
-  managed: {spot: 0.5, self_consumption: 0.5, continuous: true}
+  managed: {spot: 0.5, self_consumption: 0.5, continuous: true, charge: 0.5}
 network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01}
 frequency:
   points: [[0s, 50], [90s, 49.95], [120s, 50.08], [150s, 49.96], [153s, 49.6], [165s, 49.7], [170s, 49.97], [200s, 50.07], [260s, 49.93], [330s, 50.05], [360s, 50]]
