@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"prearm/internal/sim/history"
-	"prearm/protocol/unit"
 )
 
 // This file judges the books of a continuous product: promises 4, 8 and 10, for each quarter-hour in place of each event.
@@ -155,8 +154,8 @@ func (f *lineFleet) addEnergy(h *lineHome, q span, r history.QuarterRecord) {
 	}
 	e := f.energies[q.from]
 	e.doubt += doubt
-	for way, mean := range []unit.Watts{r.Up, r.Down} {
-		e.recorded[way] += float64(mean) * quarter.Seconds()
+	for way, mean := range []float64{float64(r.Up), float64(r.Down)} {
+		e.recorded[way] += mean * quarter.Seconds()
 		e.given[way] += given[way]
 	}
 }

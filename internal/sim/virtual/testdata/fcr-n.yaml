@@ -1,5 +1,5 @@
 # Batteries follow FCR-N's line through a dip, a fall of its sale and a cut that outlasts their leases.
-name: fcr-n
+name: fcr-n-short
 seed: 64
 duration: 9m
 contract: {product: nordic-fcr-d-up, lease: 60s}
