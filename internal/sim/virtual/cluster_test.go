@@ -104,7 +104,7 @@ func newCluster(s *scenario.Scenario, zoneOf func(node int) string, how death, c
 	c.limited, c.crowded = s.LimitsPackets(), isCrowded(s)
 	c.starved = c.limited && s.Uses(scenario.Starve)
 	c.congested = strings.HasPrefix(s.Name, congested)
-	if s.Name == counted {
+	if strings.HasSuffix(s.Name, counted) {
 		c.traffic = &traffic{counts: map[string]int{}}
 	}
 	sites := make([]topology.Site, s.Cluster.Nodes)

@@ -2,7 +2,9 @@ package virtual
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +52,7 @@ func TestFCRNOutlastsARestore(t *testing.T) {
 	must(t, err)
 	s.Name, s.Faults, s.Duration = "fcr-n-restored", nil, 12*time.Minute
 	s.Continuous.Sales[1].For = 5 * time.Minute
-	s.Frequency.Points = []scenario.Point{{Hz: 50}, {At: 2 * time.Minute, Hz: 49.94}, {At: 5 * time.Minute, Hz: 50.07}, {At: 8 * time.Minute, Hz: 49.95}}
+	s.Frequency.Points = swaying
 	o := play(t, s, crash, at(2*time.Minute), backUp, at(5*time.Minute), on(destroy, 0, 1, 2, 3, 4), restore, on(start, 0, 1, 2, 3, 4))
 	o.demandRecovery(t)
 	t.Log(o.Continuous)
@@ -58,7 +60,7 @@ func TestFCRNOutlastsARestore(t *testing.T) {
 }
 
 // This is the week of TestManagedBatteriesKeepEveryPromiseThroughAMeasuredWeek, in pieces of four hours of which the last
-// two and a half are sold. About 110 of the 200 homes pass the probe.
+// two and a half are sold. About 107 of the 200 homes pass the probe, so each sells 1.8 kW of both products.
 func TestFCRNIsFollowedThroughAMeasuredWeek(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	millihertz, prices := recordedColumn(t, "nordic-2025-03-03-week.csv", 0), recordedColumn(t, "se3-2025-03-03-prices.csv", 1)
@@ -71,10 +73,10 @@ name: fcr-n-week-%d
 seed: %[1]d
 duration: 4h
 contract: {product: nordic-fcr-d-up, lease: 120s, cover_percent: 0}
-regions: [{name: north, devices: 100, mw: 0}]
+regions: [{name: north, devices: 200, mw: 0}]
 fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true}}
-amendments: [{at: 90m, for: 3h, mw: {north: 0.06}}]
-continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.06}}]}`, hour, hour%24))
+amendments: [{at: 90m, for: 3h, mw: {north: 0.19}}]
+continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.19}}]}`, hour, hour%24))
 			s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
 			play(t, s, crash).demandLine(t, 0.999, 0.03)
 		})
@@ -91,12 +93,30 @@ func recordedPoints(millihertz []float64) (points []scenario.Point) {
 	return append(points, scenario.Point{At: time.Duration(len(millihertz)-110) * time.Second, Hz: 50})
 }
 
-func TestFCRNIsFollowedLoggedAndRecorded(t *testing.T) {
+// Bytes are counted for four minutes in which nothing changes but the frequency.
+func TestFCRNIsFollowedAndLoggedForUnderTwoMegabytesADay(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	s, err := scenario.Load("testdata/fcr-n.yaml")
 	must(t, err)
-	s.Faults = nil
-	o := play(t, s, crash)
-	o.demandLine(t, 0.99, 0.03)
-	o.demand(t, o.Continuous.Logged > 0.9 && o.Continuous.Missing == 0, "%v", o.Continuous)
+	s.Name, s.Faults, s.Contract.Lease, s.Duration = "fcr-n-"+counted, nil, 2*time.Minute, 10*time.Minute
+	s.Continuous.Sales = []scenario.ContinuousSale{{At: 90 * time.Second, For: 330 * time.Second, MW: map[string]float64{"north": 0.02, "south": 0.01}}}
+	s.Frequency.Points = swaying
+	var bytes []int
+	swap := func(o *operator) error {
+		o.traffic.mu.Lock()
+		defer o.traffic.mu.Unlock()
+		bytes, o.traffic.byHome = slices.Sorted(maps.Values(o.traffic.byHome)), map[string]int{}
+		return nil
+	}
+	o := play(t, s, crash, at(3*time.Minute), swap, at(7*time.Minute), swap)
+	o.demandLine(t, 0.999, 0.03)
+	o.demand(t, o.Continuous.Logged > 0.97 && o.Continuous.Missing == 0, "%v", o.Continuous)
+	var daily int
+	for _, n := range bytes[len(bytes)-o.Continuous.Records:] { // as many of the busiest as sold it
+		daily += n * 24 * 15 / o.Continuous.Records
+	}
+	t.Logf("a home that sells it uses %d bytes a day", daily)
+	o.demand(t, daily < 2e6, "that is over 2 MB")
 }
+
+var swaying = []scenario.Point{{Hz: 50}, {At: 2 * time.Minute, Hz: 49.94}, {At: 5 * time.Minute, Hz: 50.07}, {At: 8 * time.Minute, Hz: 49.95}}

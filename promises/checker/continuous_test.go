@@ -1,0 +1,68 @@
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+// follower edits the records of one kind, in the first home that followed the line.
+func follower(kind byte, edit func(fields *[7]int64, last bool)) func(forger) {
+	return func(f forger) {
+		f.home(func(r record) bool { return r.kind == onLine && r.f[1] > 100 }, func(own []record) {
+			last := true
+			for i := range slices.Backward(own) {
+				if own[i].kind == kind {
+					edit(&own[i].f, last)
+					last = false
+				}
+			}
+		})
+	}
+}
+
+func quarterRecords(edit func([]quarterRecord) []quarterRecord) func(forger) {
+	return func(f forger) {
+		document(f, "settlement.json", func(s *settlementFile) { s.Quarters.Records = edit(s.Quarters.Records) })
+	}
+}
+
+func eachQuarterRecord(edit func(*quarterRecord)) func(forger) {
+	return quarterRecords(func(all []quarterRecord) []quarterRecord {
+		for i := range all {
+			edit(&all[i])
+		}
+		return all
+	})
+}
+
+// In this history batteries follow FCR-N's line for 100 s, and answer a dip meanwhile.
+func TestForgedContinuousPlans(t *testing.T) {
+	tryForgeries(t, "testdata/continuous", []forgery{
+		{"untouched, but written again", "", eachQuarterRecord(func(*quarterRecord) {})},
+		{"a home's leases were a second long", "lease: device", follower(granted, func(f *[7]int64, _ bool) { f[2] = 1e6 })},
+		{"or three minutes", "envelope: device", follower(granted, set(2, 180e6))},
+		{"its last plan has its first's version", "version: device", follower(takes, func(f *[7]int64, last bool) { f[0] -= 5 * count(last) })},
+		{"it acknowledged nothing", "capacity: region", follower(stated, set(1, 0))},
+		{"a tenth less was sold", "overshoot: the continuous plans", func(f forger) {
+			f.run(func(r *runFile) {
+				for i, share := range r.Continuous.Sales[0].Shares {
+					r.Continuous.Sales[0].Shares[i] = share * 9 / 10
+				}
+			})
+		}},
+		{"a record is doubled", "settlement: device", quarterRecords(func(all []quarterRecord) []quarterRecord { return append(all, all[0]) })},
+		{"a record is dropped", "settlement: device", quarterRecords(func(all []quarterRecord) []quarterRecord { return all[1:] })},
+		{"records lack a minute of what was saved", "settlement: device", eachQuarterRecord(func(r *quarterRecord) { r.Length -= 60 })},
+		{"they are unplaced for no reason", "settlement: device", eachQuarterRecord(func(r *quarterRecord) { r.Status = "unplaced" })},
+		{"they have a tenth more energy", "energy: the quarter-hour", eachQuarterRecord(func(r *quarterRecord) { r.Up, r.Down = r.Up*11/10, r.Down*11/10 })},
+		{"an event's baselines leave the line out", "baseline:", func(f forger) {
+			f.homes(func(devices [][]record) {
+				for _, own := range devices {
+					for i := range own {
+						own[i].f[0] *= count(own[i].kind != onLine)
+					}
+				}
+			})
+		}},
+	})
+}
