@@ -53,6 +53,11 @@ So small a fleet is told to resend within a few tenths of a second, and packets 
 | p99, s | 3.41, 3.49, 3.42 | 3.44, 3.44, 3.33 |
 | to "saved" | 2.51, 2.61, 2.55 | 2.49, 2.49, 2.38 |
 
+`storm-kill` did not change. It took 0.96, 0.90 and 0.94 s before, and 0.97, 0.93 and 0.92 s after, with 0795db24 and 1d594549 in turn. Its reports queued for up to 0.37 s in the simulator, [which limits it](a-flat-profile.md#what-lost).
+
+A quarter of `busy`, with one dip, gave only one pair that can be used, since other tenants took up to 790 core-seconds of a run. The first 5 s cost 85 µs a home before and 76 after, homes sent 3.44 and 3.25 packets, and the p99 was 3.57 and 3.44 s.
+In another pair the old build did not finish in time, and the new took 79 µs and 3.41 s. In the third both collapsed, and broke the promise to act within a second, with the simulator's hosts up to a second late.
+
 ## Why 40 µs is still missed
 
 A home's four packets cost the kernel 13 µs, and [five applies](cheaper-followers.md) about 16. Each request that a home resends costs the kernel and a gateway about 10 µs more, whatever the leader does. By arithmetic those come to 37, before any cipher, proof or log.

@@ -1,6 +1,6 @@
 # Letting Go's monitor thread sleep
 
-**Today** a node reads its clock and its peers' sockets with raw system calls, and a release lets its sleeps end 0.25 ms late. Calm takes a sixth to a quarter less. **The target, half, is missed.**
+**Today** a node reads its clock and its peers' sockets with raw system calls, and a release lets its sleeps end 0.25 ms late. Calm takes a quarter less in a small fleet, a sixth less with 240,000 homes, and 7% less if those nodes have four cores. **The target, half, is missed.**
 
 **Problem.** In `perf`'s profiles of calm, Go's monitor thread took 11 to 15% of a node, and its scheduler 14 to 18%. Nothing of ours took as much.
 
@@ -11,7 +11,7 @@ The monitor sleeps while the program is idle. An ordinary system call wakes it, 
 
 ## What each gains
 
-These are the cores of five nodes in calm, with 81,600 homes of `storm-field` and one core a node. Four clusters ran side by side on a machine of their own, and changed cores from run to run. The switches are in the variant `cheaper-nodes`.
+These are the cores of five nodes in calm, with 81,600 homes of `storm-field` and one core a node. Four clusters ran side by side on a machine of their own, and changed cores from run to run. The variant `cheaper-nodes` has the switches for what was kept.
 
 | | cores | |
 |---|---|---|
@@ -27,6 +27,10 @@ These are the cores of five nodes in calm, with 81,600 homes of `storm-field` an
 | *All 240,000 homes* | | |
 | before | 0.92, 0.88, 0.90 | |
 | as kept, with [copies](copies.md) and [previews](previews.md) | 0.76, 0.84, 0.64 | |
+| *`storm-kill`: four cores a node* | | |
+| before; as kept | 1.78, 1.59, 1.69; 1.53, 1.55, 1.61 | |
+| *A quarter of `busy`: seven nodes, and [one pair](copies.md#real-processes)* | | |
+| before; as kept | 1.77; 1.53 | |
 
 We took the smaller slack because a node [judges its own processor](slow-nodes.md) by naps that end 2 ms late, and Go's timers can use up one of those.
 

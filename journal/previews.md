@@ -18,7 +18,7 @@ The append names the preview by its SHA-256, and the seat completes the entry be
 
 ## What it gains
 
-These are bytes between nodes for each home, in the 3 s from a release: 20,000 homes on five nodes in virtual time, which sent 2.42 packets each. They are from `TestTrafficAsTheClusterGrows`, with one run each.
+These are bytes between nodes for each home, in the 3 s from a release: 20,000 homes on five nodes in virtual time, which sent 2.42 packets each. They are from `TestTrafficAsTheClusterGrows`, with its sizes and its name for the mesh's protocol changed, and one run each.
 
 | before | previews | [copies left out](copies.md) | both |
 |---|---|---|---|
