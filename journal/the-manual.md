@@ -211,3 +211,50 @@ The benchmarks had four tables, with old commits beside new. We wanted one table
 | **One table, with each row's latest figure and its commit** | Chosen. The old page is [in the journal](benchmark-runs.md), whole |
 
 The old page did not say that, by our own rule, the waits of six million homes do not count, since that run broke a promise. The new one does.
+
+## Towards 60,000 words
+
+The manual had grown with every fix, and an aggregator's trial, played by a model, could not find what may be sold. This was the first part of the cut. Counts are by `wc -w`, with commands and hidden tests. "Before" is 1e8ff56c, and "after" includes what others added meanwhile.
+
+| page | before | after | what remains |
+|---|---|---|---|
+| `README.md` | 927 | 830 | Done |
+| `CHANGELOG.md` | 14,001 | 4,979 | Done. Three quarters of it is upgrade steps |
+| `protocol.md` | 11,852 | 11,880 | Not cut. FCR-D is still after the rules, though the first lines now point to it |
+| `api.md` | 7,490 | 7,490 | Not cut. The table of routes repeats `openapi.json`, and the score and the matching of reports are not about HTTP |
+| `agent.md` | 5,498 | 5,498 | Not read |
+| `guides/sell.md` | 4,748 | 4,619 | Lost its earlier agents. Telemetry and prequalifying could be pages of their own |
+| `security.md` | 4,581 | 4,581 | Not cut. Most of it is claims and the names of their tests, which two tests read |
+| `checker.md` | 4,440 | 4,440 | Not read. Only contributors need it |
+| `architecture.md` | 4,018 | 4,019 | Not read |
+| `limits.md` | 4,497 | 3,981 | Lost its repeats. Many entries still give a cause that their bug's page could hold |
+| `history.md` | 3,329 | 3,329 | Not read. Only contributors need it |
+| `glossary.md` | 2,451 | 2,451 | Not read |
+| `simulator.md` | 3,065 | 2,438 | Its internals have moved |
+| `alerts.md` | 2,347 | 2,313 | Read: little can go |
+| `testing.md` | 2,954 | 1,809 | Its internals have moved. The lanes and steps of CI could follow |
+| `guides/upgrade.md` | 560 | 992 | Gained the limits of earlier agents, from two other pages |
+| the other 30 pages | 30,105 | 30,303 | Each is under 2,000 words |
+| **all of `docs/`** | 91,935 | 90,143 | The aim is 60,000 |
+
+**The aim is not met.** Of what left `docs/`, 1,846 words only moved, to [notes beside the simulator's code](../internal/sim/README.md).
+
+| way to cut | result |
+|---|---|
+| Drop the changelog's lists of fixes | The one large gain. About seventy of those lines ended in a remedy, such as "settle again", so they became one table of what to check |
+| Say each fact once | Our wrong guess was that this would give thousands of words. We listed the pairs of sentences, on different pages, that share 45% of their words, leaving out pairs among the pages that others were editing. There were about 40, mostly definitions and steps that a guide needs in place. Looser repeats in `limits.md` gave about 200 words |
+| Shorten sentences | Not tried again: [it made riddles](#rewriting-the-reference) before |
+| Move what only contributors need | Works, but makes nothing shorter. `checker.md`, `history.md`, `testing.md` and the tables of `security.md` are the rest of that kind, about 13,000 words |
+
+So the remaining 30,000 words will not come from editing. Beyond those moves, the rare cases in `api.md`, `protocol.md` and `limits.md` would have to be left to `openapi.json`, the tests and the bugs' pages.
+
+**The tutorials' product.** Both sold `static`, which no market buys.
+
+| the first tutorial sells | result, from one run each |
+|---|---|
+| `nordic-fcr-d-up` | The dip settles, at 17,700 J. But the charger of step 7 offers nothing, since the product takes only batteries |
+| **`nordic-fcr-d-up-static`** | Chosen. 22,100 J, the charger offers its 7 kW, and every hidden check stays as it was |
+
+The second tutorial sells `nordic-fcr-d-up`, and 141 of its 600 homes deliver. Its batteries' records can say `late`, since frequency takes a second to fall and that caveat allows 1 s under any product. The page explains it.
+
+**Left from the trial's ten places.** The armed power still has three labels: `ARMED` in the status, `Floor` in the console, and `held` in telemetry and pay. The monitoring guide names them together, but one name needs a change to the console, whose `Armed` counts devices. Nobody new has followed the changed tutorials.
