@@ -94,8 +94,16 @@ V805's fleet, over 16 seeds, lacked 517 kJ in 134 s before, and now 137 kJ in 49
 
 - **Two causes are fixed.** A load left at once if the floor was beyond the promise, though that was only until some batteries had acknowledged. And a heater left before a more wasteful car, though that broke the promise. Both now wait.
   V1192's 72 fleets gained nothing that we could measure: 7 fail, and lack 195 kJ.
-- **The rest is forced, unless the region is to stay at 92%.** The promise is 128,440 W. Beside 17.4 kW of headroom the ceiling holds plans of 129,600 W. No room is free until a load has gone, and the most wasteful car draws 1,410 W.
-  That leaves 128,190 W at best, for one round trip. The north is at 97% a second later. So the schedule still fails under that order, by 1.3 kW for 0.2 s. In another course a second car left in that time, which was not forced, and the breach was 4.0 kW.
+- **One brief breach is forced, unless the region is to stay at 92%.** The promise is 128,440 W. Beside 17.4 kW of headroom the ceiling holds plans of 129,600 W. No room is free until a load has gone, and the most wasteful car draws 1,410 W.
+  That leaves 128,190 W at best, for one round trip. The north is at 97% a second later. So the schedule still failed under that order, by 1.3 kW for 0.2 s. In another course a second car left in that time, which was not forced, and the breach was 4.0 kW.
+- **The 18 s before it were not.** Three cars that were back on waited for that one to go first, though it was off until 178 s, and would break the promise too.
+  A load now waits for one that is off only if that could leave within the promise. The same breach then comes some 18 s sooner, and so does the 97%.
+  The schedule passes under orders 1 to 8, since that is within 30 s of a cut, where the 97% is not asked. A like state at another time would still fail for one round trip. The histories of orders 1 and 2 are unchanged.
+
+| also tried | result |
+|---|---|
+| A load never leaves if that would break the promise | It passed under orders 1 to 4, but a region of steady cars then stayed at 87% for good |
+| A load that has been deaf leaves the room to thriftier homes in a dip, as others do. Its recall now counts as having done so, and four such cars were planned first | They got their plans a second later all the same, and orders 3 and 5 of eight failed |
 
 `TestStaircaseSchedules/emptying/4` failed under order 1 for another cause. A region's [division](../internal/core/fleet/parts.go) went on while its new shard had two steps unfilled, and a home then left.
 A division now waits until batteries have filled its last step, as it did only in a change of product. It does not wait for loads, which may never fit.

@@ -49,7 +49,7 @@ func (d *decision) keepsShardShort() bool { return d.mark(low) < d.Target && d.w
 // mustMakeWay reports whether such a load is to go now. Nobody can take its share before its room is free, so it goes
 // first, unless earlier leavers have yet to be replaced. Where that could leave the shard beyond the promise of 97%, it waits for even a
 // small gap to close. If the promise still holds, a load that is large or would break it also lets more wasteful ones go first,
-// since each leaves the shard less short.
+// since each leaves the shard less short. It does not wait for one that is still off, if that would break the promise too.
 func (d *decision) mustMakeWay() bool {
 	floor := d.others.Floor.Total + d.keep.Watts
 	switch {
@@ -60,8 +60,9 @@ func (d *decision) mustMakeWay() bool {
 	case d.isClosing(d.mark(low) - floor):
 		return false
 	default:
-		harms := d.isLarge(d.keep.Watts) || d.others.Floor.Total+d.Largest < d.Target.Percent(whole-contract.TolerancePercent)
-		return !d.risksPromise() || !harms || !d.others.PlansMoreWasteful(d.a)
+		slack := floor + d.Largest - d.Target.Percent(whole-contract.TolerancePercent)
+		harms := d.isLarge(d.keep.Watts) || d.keep.Watts > slack
+		return !d.risksPromise() || !harms || !d.others.PlansMoreWasteful(d.a, slack)
 	}
 }
 

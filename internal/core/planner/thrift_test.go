@@ -83,3 +83,35 @@ func TestASmallLoadLeavesAfterMoreWastefulOnesIfItWouldBreakThePromise(t *testin
 		t.Errorf("the heater keeps %d W and the car %d W, and %d W are armed", heater, car, l.Floor.Total)
 	}
 }
+
+// V805. The cars are off after a dip. The ceiling is full at about 91 kW, the promise is 89,640 W, and the heater's leaving would break it.
+func TestALoadWaitsForOneThatIsOffOnlyIfThatCouldKeepThePromise(t *testing.T) {
+	for draw, waits := range map[unit.Watts]bool{600: true, 1900: false} {
+		var l ledger.Ledger
+		l.Now.Fast, l.Now.Slow = unit.Instant(time.Second), unit.Instant(time.Second)
+		l.Allow(contract.Terms{Product: contract.Static, Lease: time.Minute, Sustain: time.Hour})
+		decide := func(a *ledger.Account, others *ledger.Totals) (plan.Plan, bool) {
+			c, recall := Decide(a, others, Budget{Product: contract.Static, Target: 100_000, Limit: 100_000, Largest: 7360}, 0, 0)
+			return plan.Plan{Version: a.Sent.Version + 1, Curve: c, Lease: time.Minute, Sustain: time.Hour}, recall
+		}
+		checkIn := func(i int, offer, rating unit.Watts, holding plan.Curve) unit.Watts {
+			for _, decide := range []ledger.Decider{decide, nil} {
+				sent := l.Account(i).Sent
+				l.CheckIn(i, &checkin.Request{AckOnly: decide == nil, Offer: offer, Version: sent.Version, Curve: sent.Curve, Left: sent.Lease / 2, Holding: holding}, rating, decide)
+			}
+			return l.Account(i).Held.Curve.Watts
+		}
+		checkIn(l.Open(checkin.WaterHeater, 0), 2000, 3680, plan.Curve{})
+		for range 2 {
+			car := l.Open(checkin.EVCharger, 0)
+			checkIn(car, draw, draw+6000, plan.Curve{})
+			checkIn(car, draw, draw+6000, l.Account(car).Held.Curve)
+		}
+		for range 47 {
+			checkIn(l.Open(checkin.Battery, 0), 3000, 3000, plan.Curve{})
+		}
+		if armed, heater := l.Floor.Total, checkIn(0, 2000, 3680, plan.Curve{}); (heater > 0) != waits {
+			t.Errorf("beside cars of %d W, with %d W armed, the heater keeps %d W", draw, armed, heater)
+		}
+	}
+}
