@@ -36,6 +36,8 @@ func TestALateSwapGetsTheSurplusOfARegionThatTakesNoPart(t *testing.T) {
 		{"once they have", old.Lease, 100, 0, 966, 1934},
 		{"as the responses end", old.Lease, 70, 0, 996, 1934},
 		{"once the coast no longer waits", old.Lease, 35, 0, 998, 1967},
+		{"as the last of them end", old.Lease, 10, 0, 999, 1990},
+		{"once all have, and both are whole", old.Lease, 0, 0, 1000, 2000},
 	} {
 		summaries := []shard.Summary{0: {Leftovers: stage.left}, 3: {OwnExcess: stage.over}}
 		for i := range summaries {

@@ -29,7 +29,7 @@ func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
 		w.steady().reorder(r, func(o *directive.Assignment) { o.Terms.Product = contract.Droop })
 		least := w.leastDeliverable(10 * time.Minute)
 		held, pool := heldByKind(r), r.Summary().Pool
-		if part := held[checkin.WaterHeater]; held[checkin.EVCharger] > 0 || part < share.Percent(heaters[0]) || part > share.Percent(heaters[1]) {
+		if part := held[checkin.WaterHeater]; held[checkin.EVCharger] > 0 || part == 0 || part < share.Percent(heaters[0]) || part > share.Percent(heaters[1]) {
 			t.Errorf("%d W are held as %v", share, held)
 		}
 		// The batteries' offers drift, and may end on either side of what 900 W a home needs.
