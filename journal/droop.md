@@ -93,7 +93,7 @@ These are the worst errors in percent, for 800 homes whose batteries offer 348 k
 The other rows' dips come two minutes later. In the last, heaters still stand in for batteries that had not been heard. The 97% was owed whether or not those ever came, and a heater can be relieved only at a check-in.
 **The cost** is that batteries hold up to 9% more of the share, so a long dip drains them further. Heaters earn the same, since earnings go by offers. Tests that sell little under droop now have fewer steps on their lines.
 
-**No fix exists for a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
+**No rule follows every trace with a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
 Full pay needs at least 0.97 *S* at the deep end, and at most 0.03 *S* at the shallow one. Batteries can swing by only *B*, since no plan may ask one to charge. So on every fall, loads of 0.94 *S* − *B* must be shed that were on.
 They have 3 *H* of sheddings between them. So if *S* > *B* / 0.94, pay is lost once *n* > 3 *H* / (0.94 *S* − *B*). That holds whoever chooses the loads, and whatever they know.
 The 180 MW that must sell are such a share, since those homes' batteries offer 168 MW. A rule can only raise the number of falls that it takes, and these would do so:

@@ -1,15 +1,16 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-Of the 110 here, 67 are mended, 39 are said, 3 are shut out, and one was not reproduced. The last ten were found meanwhile.
-The [limits](../docs/limits.md) describe what is left for users.
+Of the 110 here, 66 are mended, 37 are said, 3 are partly open, 3 are shut out, and one was not reproduced. The last ten were found meanwhile.
+The [limits](../docs/limits.md) and the [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
 - *Said* means that the truth cannot be known, and the output says so.
+- *Partly open* means that the output says so, but that a part of what is left is neither mended nor proved to have no fix.
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
 A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and none is marked as expected to fail. That reader ran none of them.
-That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows and S10's were rewritten afterwards, and have had no second reader.
+That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows were rewritten afterwards, and [another reader corrected them](bugs/checker.md#five-arguments-that-no-fix-exists). S10's was rewritten too, and has had no second reader.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -19,8 +20,8 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1491](bugs/B1491-a-region-first-sold-in-a-dip-is-in-no-part.md) | A region first sold in a dip was unscored | mended | `fleet.TestARegionThatIsFirstSoldInADipIsScored` | |
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | said | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents`, `reserve.TestALongerSustainTimeIsATurn`, `reserve.TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf`, `apiserver.TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents` | Mended for new agents. Those of 0.2.0 and earlier keep their shares. A sale, a cancellation or a longer sustain time that needs them is refused, by an estimate from their number, and a booked turn says `turn_needs_upgrade`. No dip was played across a turn with a few of them |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
-| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | mended | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay`, `cli.TestPayGivesTheDeclarationThatItsUnknownHoursNeed` | With several regions, such an hour is paid once their shares are declared. Until then its pay is null, and `pay` prints the command. The figures are copied by hand from the first release's audit log, which cannot date them by itself |
-| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated` |
+| [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay`, `cli.TestPayGivesTheDeclarationThatItsUnknownHoursNeed` | Mended for one region. With several, such an hour is paid once their shares are declared. Until then its pay is null, and `pay` prints the command. The figures are copied by hand from the first release's audit log, which cannot date them by itself |
+| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated`. Its homes' rows do not say so, which is a known issue |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
@@ -36,20 +37,20 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [H724](bugs/H724-an-old-cards-report-is-paid-again.md) | An old card turned `missing` into `unplaced` | mended | `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` | |
 | [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | mended | `apiserver.TestAMoversReportIsAStrayJustIfItsStatementLeavesItOut` | |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
-| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s` |
+| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s`. That event says nothing, which is a known issue |
 | [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`, `cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent`, `apiserver.TestTheMonthSaysThatHomesReportedADipWhichIsNoEvent` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. The command, the hours' file, the API's month and the console then say that homes reported one, or that the reports could not be read in time |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
-| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended. [No rule keeps both that pay and the 97%](tolerance.md#what-no-rule-can-keep), and `growth_beside_responses` says so beforehand |
-| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or 3% in a small shard of loads. [The proof](tolerance.md#what-no-rule-can-keep) begins at 6%, less the room for one home to stop and one to be added. The size of that room is our choice. `fallbacks_beside_plans` says so beforehand |
+| [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended. [No rule keeps both that pay and the 97%](tolerance.md#what-no-rule-can-keep) while a plan has no time of starting, and `growth_beside_responses` says so beforehand |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | partly open | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or 3% in a small shard of loads. [The proof](tolerance.md#what-no-rule-can-keep) begins at 6%. Below that some room is needed, but its size is our choice, and loads of 0.3 to 1.5% of a shard get less than the argument allows. `fallbacks_beside_plans` says so beforehand |
 | [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
 | [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) | A cut-off shard regrew beside a stand-down | mended | `fleet.TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed` | |
-| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | said | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings still passes 105%, if it is unheard while the 97% needs the margin. No planner can mend that, and nor can a smaller sale. The warning `ratings_trusted` gives the watts |
+| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | partly open | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings still passes 105%, if it is unheard while the 97% needs the margin. That is forced only in a hand-over or a gap, in a region that needs its loads. It is not shown for coarse loads, or where batteries are to spare. The warning `ratings_trusted` gives the watts |
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters [no fix exists](droop.md#more-falls-than-sheddings), and the statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | partly open | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters, [no rule follows every trace](droop.md#more-falls-than-sheddings), but that proof covers neither three falls nor the four of the test. The statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |

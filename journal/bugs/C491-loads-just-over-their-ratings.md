@@ -1,6 +1,6 @@
 # C491: loads that draw just over their ratings can give over 105%
 
-Fixed as far as the planner can, and the rest is said. Plans always leave room for every load to draw 5% more. A load that has once been seen over its rating counts for 105% of it in every ceiling.
+Fixed in part. The rest is said, and [only some of it is proved to have no fix](checker.md#five-arguments-that-no-fix-exists). Plans always leave room for every load to draw 5% more. A load that has once been seen over its rating counts for 105% of it in every ceiling.
 The room for the others is spent only to stay armed, and the warning `ratings_trusted` then gives the watts at stake. `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` tests all three.
 
 - **Found by** a reviewer of the fix of [C239](C239-relays-that-rise-together-in-a-cut.md), by reading.

@@ -909,3 +909,58 @@ Each failed a whole run of CI, and neither showed a fault in the product. CI fou
 |---|---|---|
 | The upgrade's case `exported` | It gave the last release 110 s from its start to export a dip's reports, with a retention period of a minute. That release exports by the clock's whole minutes. Six runs, begun about 4 s apart, all exported at the same moment, a minute after their dip's minute ended. So a dip in about the first sixth of a minute needed longer | It begins at a fixed second of the minute. Its second dip comes 30 s later, so that it cannot fall between two readings that are compared. It demands the same |
 | `TestTheConsoleChangesOnlyWhatWasMeant` | It pointed at a plot once, and waited 90 s for a reading. The failed page shows an alarm that was raised in the second that the wait began. We infer that its banner moved the plot from under the pointer, and did not reproduce that | The pointer follows the plot until there is a reading. The test also demands that the reading is cleared between two points |
+
+## The changes from b1352009 to 45846a4c
+
+By a second reader, who wrote none of them. The verdicts are from the code, and only the restored tests were run. No test was deleted, and no mark is new.
+
+**Looser, and not needed**
+
+| change | what it no longer caught | now |
+|---|---|---|
+| a15c08e6: the stages of a late swap's surplus | A region that never becomes whole. It was declared to have the same stages, but the last two had new inputs, and ended at 998 W of 1,000 | Restored. The old input gives 999 W under the new rule, and a further stage demands both whole shares |
+| f40c79c5: heaters hold 0 to 1% of a line that batteries can carry, and not 5 to 11% | Heaters that get no turn at all | Restored. They must hold something |
+
+**Looser, and needed**
+
+| change | what it no longer catches |
+|---|---|
+| acb28086: both checkers give a slow battery 2.5 s to reach its power. Not declared | Such a battery that gives one watt at 1 s, and the rest up to 1.5 s later. Other homes are judged as before. The feature needs it, but it **adds an exemption to promise 1 and to line 1 of the promise check,** whose page says that no line is weakened. No doctored history tests the 2.5 s in either checker. Only `sim/check` demands that the product allows such a battery |
+| acb28086: the probe no longer refuses a battery that takes 0.4 s. Not declared | That refusal, since such a battery now passes as slow. `TestTheProbeRecordsWhenPowerStartsAndWhenItIsFull` demands that it is called so, and has five refusals. More simulated batteries pass too, so runs with `homes: measured` have other fleets |
+| acb28086: a shared battery's record may state the baseline from just before its response. Not declared | A baseline that is one command old. Both checkers also gain a rule that it may not rise in a dip |
+| e5c96a4b: the marked case `four` of droop becomes a test that the statement accounts for the excess | It no longer shows that pay is lost, so **C770 is open with no mark.** It bounds the excess only by what the statement admits. It is stricter in forbidding a shortfall, and f40c79c5 demands full pay on that trace at 300 kW |
+| f40c79c5: heaters take turns at a hundredth of a line, and not a tenth | Faults of the staircase in tests that sell little under droop, which now play fewer steps. Its author found the planted bugs still caught |
+| bfcc86ea: V1192's mark need not show | A mark that has outlived its bug. It is stricter in size, at 7,400 W in place of 45,000 |
+| 2cb349be: three marks of V1602 begin 12, 5 and 3 ms sooner | A shortfall in those milliseconds, in which no home has power. **They were widened after 8810004 failed,** though to a time that the schedule gives. No failure of the other two is recorded |
+
+Four schedules that still fail are in [`journal/schedules`](../new-seeds.md), where CI does not play them.
+
+**As strict, or stricter**
+
+| change | verdict |
+|---|---|
+| ce3fe9fb: tests and four planted bugs follow the shard's parts | As strict. We compared them with the packages' names taken out. The stubs' model test now restores three accounts, and not a whole shard |
+| acb28086: cover is bounded by a region's group, and the promise check judges rises | Stricter |
+| acb28086: a token for customers may enrol, a cut snapshot lacks three more numbers, and the back office has a lint of its own | As strict. They were not declared |
+| 9e53158d: a shared battery delivers only what its inverter has followed | Stricter, with a planted bug. f2bd6c4e deletes a saved failure of `rapid`, which a plain test now holds |
+| 97eabbba, bf2fb477: three schedules that had failed are kept with no mark | Stricter |
+| 1ba922df, 1eed1d4f: the last acknowledgement's delay. bfcc86ea: a planner's fixture. b774c740: a second report comes from a second home | As strict. Each follows a new rule, with the same tolerance |
+| 63a20fde, d2c4e3b1: [the two tests above](#two-tests-that-failed-by-the-time-of-day) | The console's is stricter. The upgrade's demands the same, but its timing was changed after a failure, and it no longer plays a dip early in a minute |
+| 73988f83: format 4's files are renewed | As strict from now on, while format 4 is unreleased |
+
+### Five arguments that no fix exists
+
+| row | is it a proof? | state |
+|---|---|---|
+| [C491](C491-loads-just-over-their-ratings.md#why-the-rest-has-no-fix) | **In part.** It holds for a hand-over or a gap in a region that needs its loads. The thirteen cars prove less: the promise is 97% less one device, which twelve keep, so they show only that full pay and the 105% conflict. With batteries to spare, the page itself names a cure that was not built | partly open |
+| [B1494](../tolerance.md#what-no-rule-can-keep) | **Yes, for today's protocol,** in which a plan acts as it arrives. A plan that could start at a set time after the release would suit both worlds, unless the responses outlast the target wait | said |
+| [B1301](../tolerance.md#what-no-rule-can-keep) | **Beyond 6%.** Under that it shows that some room is needed, and not how much. For loads of 0.7% of a shard its own bound is 4.6%, and the product stops at 3% | partly open |
+| [O402](O402-no-pay-after-an-upgrade.md) | **Yes.** A total does not give the shares, and the old log cannot date them if a clock was wrong. But such an hour's pay is null until someone declares it, which is not a mend | said |
+| [C770](../droop.md#more-falls-than-sheddings) | **Of less than was claimed.** It needs a share over *B* / 0.94, and swings from end to end. At the test's 409 kW, with heaters of at least 61 kW, it begins at six falls or more. Pay is lost from three. The test's later swings are under two thirds of the line, which is less than the batteries offer | partly open |
+
+### The page of limits
+
+84f6aa3d called all its entries matters of design, or unknowable. 21 were not shown to be, and are back in [the known issues](../../docs/known-issues.md).
+Most are bugs that [the older table](../known-faults.md) leaves open for want of time, with a marked test: B6, C173, H90, K8, K11, K43, K46, K47, K52, K53, K60, K61, K64, K65, K67, K70, N50, N350 and N352. O1471 has had no attempt, and S13's failed.
+Two are wrong answers that the README had listed. A damaged leader is believed for a minute, which is our choice of period. And the dip before a fast meter's correction has no caveat, though the cluster has seen the step.
+The known issues also gain the open parts of the three rows above, B755's unmarked rows, and a line for K32 and K34. N60, which upgrading ends, stays with the earlier agents.
