@@ -964,3 +964,5 @@ Four schedules that still fail are in [`journal/schedules`](../new-seeds.md), wh
 Most are bugs that [the older table](../known-faults.md) leaves open for want of time, with a marked test: B6, C173, H90, K8, K11, K43, K46, K47, K52, K53, K60, K61, K64, K65, K67, K70, N50, N350 and N352. O1471 has had no attempt, and S13's failed.
 Two are wrong answers that the README had listed. A damaged leader is believed for a minute, which is our choice of period. And the dip before a fast meter's correction has no caveat, though the cluster has seen the step.
 The known issues also gain the open parts of the three rows above, B755's unmarked rows, and a line for K32 and K34. N60, which upgrading ends, stays with the earlier agents.
+
+A third, `TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers`, failed once when its step had only four cores, and shared them with two tests that book 772 blocks. Its page had heard from no node for 12 s. We infer that it was starved, since its neighbours took 240 to 370 s each. No test changed: the API's long tests now have a step of their own, on other cores.
