@@ -83,14 +83,20 @@ func ReadMember(r *wire.Reader) Member {
 
 // AppendCorrected appends one, encoded, to b.
 func AppendCorrected(b []byte, m Member) []byte {
-	return wire.Flags(wire.Int(wire.Int(AppendMember(b, m), m.EnrolledAhead), m.RevokedAhead), m.RevokedInGap)
+	if b = wire.Flags(wire.Int(wire.Int(AppendMember(b, m), m.EnrolledAhead), m.RevokedAhead), m.RevokedInGap, m.OutSince != 0); m.OutSince != 0 {
+		b = wire.Int(b, m.OutSince)
+	}
+	return b
 }
 
 // ReadCorrected reads what AppendCorrected wrote.
 func ReadCorrected(r *wire.Reader) Member {
 	m := ReadMember(r)
 	m.EnrolledAhead, m.RevokedAhead = unit.UTC(r.Int()), unit.UTC(r.Int())
-	r.Flags(&m.RevokedInGap)
+	var out bool
+	if r.Flags(&m.RevokedInGap, &out); out {
+		m.OutSince = unit.UTC(r.Int())
+	}
 	return m
 }
 

@@ -114,6 +114,7 @@ func (r *Roster) AsOf(q Cut, log *logbook.Book) (members []Member) {
 
 // undoChanges makes copies of the members from a position on as they were after a cut's last log entry, and at its RatedAt.
 func (r *Roster) undoChanges(members []Member, first int, q *Cut, log *logbook.Book) {
+	r.markRemoved(members, first, q, log)
 	var times *timeline.Map
 	for _, raise := range slices.Backward(r.raises) {
 		if times == nil {

@@ -41,6 +41,7 @@ type Roster struct {
 	revocations revocations
 	raises      []raise
 	comebacks   []comeback
+	turns       []turn
 }
 
 // Len returns the number of members. It only grows.

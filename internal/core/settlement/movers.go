@@ -204,7 +204,7 @@ func (m *Movers) add(visits []visit, overfull bool) {
 	var timelines []timeline.Timeline
 	for _, v := range visits {
 		if first.Follow(&member, v.member, v.in); !v.later {
-			member.Rating = max(member.Rating, v.member.Rating)
+			member.Rating, member.OutSince = max(member.Rating, v.member.Rating), v.member.OutSince
 		}
 		overfull = overfull || v.in.Overfull[member.ID]
 		route, timelines = append(route, v.in.Shard), append(timelines, v.in.Timeline)

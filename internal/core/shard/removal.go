@@ -16,8 +16,10 @@ func (s *Shard) setRemoved(position int, removed bool) {
 	case removed && !listed:
 		s.removed = slices.Insert(s.removed, at, position)
 		s.ledger.Withdraw(position)
+		s.roster.NoteRemoval(position, s.log.Now.Add(s.ledger.LongestLease()), &s.log)
 	case !removed && listed:
 		s.removed = slices.Delete(s.removed, at, at+1)
+		s.roster.NoteReturn(position, &s.log)
 	}
 }
 

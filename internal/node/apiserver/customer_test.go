@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -187,5 +188,43 @@ func TestCustomersSurviveARestore(t *testing.T) {
 		w.wantCustomer("late", "late coast true [of:late]")
 		w.wantCustomer("twice", "twice coast false [of:twice]")
 		w.wantCustomer("mover", "mover north false [of:mover]")
+	})
+}
+
+// O2100. Only the last home reports. The others would be most of the statement, which could then not be closed.
+func TestNoReportIsExpectedOfAHomeThatWasOutOfService(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		homes := w.enrolNamed(w.Client, "left", "moved", "moved-back", "back", "back-later", "just-left", "left-later", "plugged")
+		for _, name := range []string{"left", "moved", "moved-back", "back", "back-later", "plugged"} {
+			w.ok(w.RemoveCustomer(w.ctx, name))
+		}
+		w.ok(w.MoveCustomer(w.ctx, "moved", "north"))
+		w.ok(w.MoveCustomer(w.ctx, "moved-back", "north"))
+		w.awaitArrivals()
+		w.live(homes[7:], 2*lease)
+		w.ok(w.ReturnCustomer(w.ctx, "back"))
+		w.ok(w.ReturnCustomer(w.ctx, "moved-back"))
+		w.ok(w.RemoveCustomer(w.ctx, "just-left")) // its share could outlast the crossing
+		crossing := w.dip()
+		w.checkIn(homes[7], homes[7].report(1, crossing))
+		w.ok(w.RemoveCustomer(w.ctx, "left-later"))
+		w.ok(w.ReturnCustomer(w.ctx, "back-later"))
+
+		got, file := w.records(1, "status")
+		want := map[string]string{
+			"left": "removed", "moved": "removed", "back-later": "removed", "plugged": "no_share",
+			"back": "missing", "moved-back": "missing", "just-left": "missing", "left-later": "missing",
+		}
+		if st := must(w.Settle(w.ctx, 1)); !maps.Equal(got, want) || st.Records != 5 || st.Missing != 4 || st.Removed != 3 {
+			w.Errorf("the records are %v, and their totals %+v", got, st.Totals)
+		}
+
+		w.ok(w.ReturnCustomer(w.ctx, "left"))
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		w.restore(backup.Bytes())
+		w.confirm()
+		w.sameFile(1, 1, file)
 	})
 }
