@@ -19,6 +19,8 @@ type Month struct {
 	Missed        []MissedDip `json:"missed_dips,omitempty" doc:"Dips that many homes reported, and that are no event: the meter missed them, or a thief of its token hid them. No pay factor allows for them. One within 150 s of an event, or of now, is only among the strays."`
 	MissedUnknown bool        `json:"missed_dips_unknown,omitempty" doc:"There may be more, since the reports could not be read in time. The strays list them all."`
 
+	ContractUnset bool `json:"contract_unset,omitempty" doc:"The whole contract has not been set since a restore or an accepted loss. Until it is, what was sold since then is not known."`
+
 	Revenue []Revenue `json:"revenue,omitempty" doc:"By region, product and currency. Left out if no sale has a price."`
 	Totals  []Revenue `json:"revenue_totals,omitempty" doc:"By currency."`
 	Days    []Revenue `json:"revenue_days,omitempty" doc:"By region, day, product and currency."`
@@ -34,7 +36,7 @@ type Revenue struct {
 	Revenue  string   `json:"revenue,omitempty" doc:"What was payable, at its prices. Cover has the prices of the sales that it made good."`
 	Cut      string   `json:"cut,omitempty" doc:"The aggregator's part."`
 	Homes    string   `json:"homes,omitempty" doc:"The rest."`
-	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"A statement is not closed; the amount rests on an estimate; it leaves out hours whose pay is not known; or there is no price."`
+	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced,forgotten" doc:"A statement is not closed; the amount rests on an estimate; it leaves out hours whose pay is not known; there is no price; or a restore forgot some of what was held, which earns nothing."`
 }
 
 // Earnings are one device's in one of the market's months, so far.
@@ -56,7 +58,7 @@ type Earning struct {
 	Currency string   `json:"currency,omitempty"`
 	Offered  int64    `json:"offered_wh" doc:"What it offered while that was sold, whether or not it was given a share."`
 	Amount   string   `json:"amount,omitempty" doc:"An exact decimal."`
-	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced" doc:"As in a month's revenue."`
+	Caveats  []string `json:"caveats,omitempty" enum:"open,estimated,undecided,unpriced,forgotten" doc:"As in a month's revenue."`
 }
 
 // A RegionMonth adds up one region's hours. A sum is null if any hour's figure is.
@@ -91,6 +93,8 @@ type RegionHour struct {
 	Estimated bool      `json:"estimated,omitempty" doc:"As disowned_estimated in a half hour's availability: more may have been held."`
 
 	CoverAssumed bool `json:"cover_assumed,omitempty" doc:"payable_wh is estimated: it depends on a cover_percent that the books lack, so a later one was taken. Declare the sale with its covers."`
+
+	Forgotten bool `json:"forgotten,omitempty" doc:"A restore or an accepted loss forgot a part of the hour. What was held then may be missing from held_wh, and earns nothing."`
 
 	MissedDip bool `json:"missed_dip,omitempty" doc:"One of the month's missed_dips is in it, so the pay factor may be too high."`
 

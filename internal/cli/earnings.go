@@ -16,8 +16,9 @@ import (
 var caveatWords = [][2]string{
 	{"open", "a statement is not closed, so the amount may change"},
 	{"estimated", "it rests on an assumed price, cut or cover, or on offers that were not recorded for just the time of each price"},
-	{"undecided", "it leaves out hours whose pay is not known: settle their events, or declare what was sold"},
+	{"undecided", "it leaves out hours whose pay is not known: settle their events or, after a restore, set the whole contract and then declare what was sold"},
 	{"unpriced", "this was sold with no price, and is in no amount: give one with prearm contract declare --price"},
+	{"forgotten", "it may be too low: " + forgottenEarnsNothing},
 }
 
 func explainCaveats(t table, caveats []string) {

@@ -107,9 +107,16 @@ func printMonth(t table, m *api.Month) {
 // printDoubts says why figures are unknown or estimated.
 func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Sold == nil }); i >= 0 {
+		if m.ContractUnset {
+			t.line("\nthe whole contract has not been set since a restore or an accepted loss, and until it is no new hour has any pay: first give prearm contract set " +
+				"a file with the product, the lease, the sustain time and every region's share, as prearm contract show prints them")
+		}
 		t.line("\nthe books do not say what each region sold in some hours, first in that from %s: give that with prearm contract declare --region, "+
 			"once for each contract or block that prearm audit lists for these periods, and only for the time in which it was sold:", when(m.Hours[i].From))
 		printDeclarations(t, m)
+	}
+	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Forgotten }); i >= 0 {
+		t.line("\nwhat was held may be too low in some hours, first in that from %s: %s", when(m.Hours[i].From), forgottenEarnsNothing)
 	}
 	if i := slices.IndexFunc(m.Hours, func(h api.RegionHour) bool { return h.Estimated }); i >= 0 {
 		t.line("\nwhat was held is estimated in some hours, first in that from %s: %s", when(m.Hours[i].From), tooMuchDisowned)
@@ -157,6 +164,8 @@ func printDeclarations(t table, m *api.Month) {
 	}
 }
 
+const forgottenEarnsNothing = "a restore or an accepted loss forgot what homes held for a time, and that time earns nothing, even once it is declared"
+
 const tooMuchDisowned = "a disowned device moved under a release that did not record when it left, so too much may be left out"
 
 func caveat(estimated bool) string {
@@ -170,6 +179,9 @@ func caveatsOf(h api.RegionHour) string {
 	words := caveat(h.Estimated || h.CoverAssumed)
 	if h.RegionUnknown > 0 {
 		words += " region_unknown"
+	}
+	if h.Forgotten {
+		words += " forgotten"
 	}
 	if h.MissedDip {
 		words += " missed_dip"

@@ -114,3 +114,17 @@ func TestPayGivesTheDeclarationThatItsUnknownHoursNeed(t *testing.T) {
 	o.types("pay 2030-01", command.ExitOK,
 		"prearm contract declare --from 2030-01-01T00:00:00Z --to 2030-01-01T02:00:00Z"+rest, "prearm contract declare --from 2030-01-01T03:00:00Z --to 2030-01-01T03:30:00Z"+rest)
 }
+
+// O2102.
+func TestPayAfterARestoreAsksForTheContractAndSaysWhatEarnsNothing(t *testing.T) {
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/months/2030-01": `{"time_zone": "UTC", "contract_unset": true, "regions": [{"region": "north"}],
+			"hours": [{"from": "2030-01-01T00:00:00Z", "region": "north", "forgotten": true}]}`,
+		"/v1/months/2030-01/homes":      `{"homes": []}`,
+		"/v1/months/2030-01/energy.csv": "device,name,region,energy_j\n",
+	})
+	o.types("pay 2030-01 --out .", command.ExitOK, "first give prearm contract set", "that time earns nothing")
+	if got := o.reads("2030-01-hours.csv"); !strings.HasSuffix(got, ",forgotten\n") {
+		t.Errorf("the hours are\n%s", got)
+	}
+}

@@ -31,6 +31,7 @@ type Reckoning struct {
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
 func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]availability.PeriodFloor) Reckoning {
 	m := api.Month{From: span.From.Time(), To: span.To.Time(), Regions: []api.RegionMonth{}, Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
+	m.ContractUnset = books.Unconfirmed
 	for _, region := range regions {
 		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
@@ -41,6 +42,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		for i, region := range regions {
 			row, own := rest[:n].hour(i, region.Name, events)
 			row.Delivered, row.RegionUnknown = delivered(events, region, hour)
+			row.Forgotten = slices.ContainsFunc(rest[:n], func(s stretch) bool { return s.lostPay(i, region.Name, books.Forgotten) })
 			addHour(&m.Regions[i], &row)
 			m.Hours, rates[region.Name] = append(m.Hours, row), append(rates[region.Name], own...)
 		}

@@ -26,11 +26,12 @@ const (
 	Estimated
 	Undecided
 	Unpriced
+	Forgotten
 )
 
 // Names returns them as the API does.
 func (c Caveats) Names() (names []string) {
-	for i, name := range []string{"open", "estimated", "undecided", "unpriced"} {
+	for i, name := range []string{"open", "estimated", "undecided", "unpriced", "forgotten"} {
 		if c&(1<<i) != 0 {
 			names = append(names, name)
 		}
@@ -137,7 +138,7 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 			if sale.Watts == 0 && (s.known() || rate.Held == 0) {
 				continue
 			}
-			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(row.Estimated || row.CoverAssumed || sale.PayAssumed, Estimated)
+			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(row.Estimated || row.CoverAssumed || sale.PayAssumed, Estimated)|flag(row.Forgotten, Forgotten)
 			own := portion(rate.Payable, min(s.held[i], s.sold(region.Region)), s.counted[i])
 			if sale.Watts > 0 {
 				prices.ring(earned, sale, own)

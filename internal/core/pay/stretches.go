@@ -120,6 +120,24 @@ func (s *stretch) sold(region string) int64 {
 	return wattMillis(s.sale.SaleOf(region).Watts, s.From, s.To)
 }
 
+// lostPay reports whether a region is short in a stretch that meets a forgotten time, so that it may have held more than is recorded.
+func (s *stretch) lostPay(region int, name string, forgotten []settlement.Span) bool {
+	return s.held[region] < s.sold(name) && slices.ContainsFunc(forgotten, func(gap settlement.Span) bool { return gap.From < s.To && gap.To > s.From })
+}
+
+// Bearing returns the named regions, and those that ever sold in one pool with one of them. No other's floors bear on their pay.
+func Bearing(regions []topology.Region, sold []sales.Stretch, named []string) []topology.Region {
+	return slices.DeleteFunc(slices.Clone(regions), func(r topology.Region) bool {
+		return !slices.Contains(named, r.Name) && !slices.ContainsFunc(sold, func(s sales.Stretch) bool {
+			other := s.SaleOf(r.Name)
+			return other.Watts > 0 && slices.ContainsFunc(named, func(name string) bool {
+				own := s.SaleOf(name)
+				return own.Watts > 0 && poolOf(own) == poolOf(other)
+			})
+		})
+	})
+}
+
 // A pool is the regions that can cover for each other.
 type pool struct {
 	group   string

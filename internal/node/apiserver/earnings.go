@@ -84,7 +84,11 @@ func (s *Server) payrollOf(ctx context.Context, in MonthPath, device checkin.Dev
 		}
 	}
 	asking.Go(func() error {
-		floors, err := s.floors(ctx, &t, books.Floors)
+		shards := t.Shards()
+		if device != 0 { // so that a shard which is away holds up only the homes whose pay depends on it
+			shards = slices.Concat(each(pay.Bearing(t.Regions, books.Sales, p.asked), func(r topology.Region) []shard.ID { return r.Shards })...)
+		}
+		floors, err := s.floors(ctx, &t, shards, books.Floors)
 		if err == nil {
 			p.Reckoning = pay.Month(span, t.Regions, &books, floors)
 		}

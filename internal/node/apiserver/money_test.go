@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/api/topology"
 	"prearm/internal/node/bootstrap"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
@@ -370,4 +371,81 @@ func TestHomesInAShardThatCameOfASplitEarnAsMuchAsOlderOnes(t *testing.T) {
 			w.Errorf("the homes earned %v", got)
 		}
 	}, pilot)
+}
+
+// O2101.
+func TestAShardThatIsAwayHoldsUpOnlyThePayThatDependsOnIt(t *testing.T) {
+	inWorld(t, 9, func(w *world) {
+		homes := w.homes("north", 2)
+		c := must(w.Contract(w.ctx)).Contract
+		c.Prices = map[string]contract.Price{"north": "900000 EUR"}
+		must(w.SetContract(w.ctx, c))
+		w.live(homes, 3*lease)
+		time.Sleep(2 * lease) // the homes' plans end, so they earn no more
+		want := must(w.Earnings(w.ctx, homes[0].ID, thisMonth())).Totals
+
+		// Three of the coast's seats, and no majority of any other group.
+		groups, away := must(w.Cluster(w.ctx)).Groups, []topology.NodeID(nil)
+		seats := func(group int) int {
+			return len(slices.DeleteFunc(slices.Clone(groups[group].Seats), func(s api.Seat) bool { return !slices.Contains(away, topology.NodeID(s.Node)) }))
+		}
+		for choice := 0; len(away) != 3 || seats(3) != 3 || max(seats(0), seats(1), seats(2)) > 2; choice++ {
+			if away = slices.Compact([]topology.NodeID{topology.NodeID(1 + choice%9), topology.NodeID(1 + choice/9%9), topology.NodeID(1 + choice/81)}); choice > 9*81 {
+				w.Fatalf("the groups are %+v", groups)
+			}
+		}
+		w.stop(away...)
+		time.Sleep(10 * time.Second)
+		got, err := w.Earnings(w.ctx, homes[0].ID, thisMonth())
+		if err != nil || cents(got.Totals[len(got.Totals)-1].Amount) == 0 || got.Totals[len(got.Totals)-1].Amount != want[len(want)-1].Amount {
+			w.Errorf("with the coast away, a home in the north has earned %+v, want %+v: %v", got.Totals, want, err)
+		}
+
+		for _, id := range away {
+			w.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		c = must(w.Contract(w.ctx)).Contract
+		c.Groups = map[string]string{"north": "SE4"}
+		must(w.SetContract(w.ctx, c))
+		w.live(homes, lease)
+		w.stop(away...)
+		time.Sleep(10 * time.Second)
+		if got, err := w.Earnings(w.ctx, homes[0].ID, thisMonth()); err == nil {
+			w.Errorf("it may have covered for the coast, and yet is told %+v", got.Totals)
+		}
+	}, func(spec *bootstrap.Spec) { spec.Regions[0].Group, spec.Regions[1].Group = "SE1", "SE4" })
+}
+
+// O2102.
+func TestAMonthSaysWhatARestoreHasLeftUnpaid(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.homes("coast", 2)
+		c := must(w.Contract(w.ctx)).Contract
+		c.BasedOn, c.Prices = "", map[string]contract.Price{"coast": "900000 EUR"}
+		must(w.SetContract(w.ctx, c))
+		w.live(homes, 2*lease)
+		if m := must(w.Month(w.ctx, thisMonth())); m.ContractUnset || m.Hours[1].Forgotten {
+			w.Errorf("with no restore, the month is %+v", m)
+		}
+		var backup bytes.Buffer
+		w.ok(w.Backup(w.ctx, &backup))
+		from := time.Now().Add(-lease)
+		w.live(homes, 2*lease)
+		w.restore(backup.Bytes())
+		w.confirm()
+		if !must(w.Month(w.ctx, thisMonth())).ContractUnset {
+			w.Error("the month does not say that the contract must be set")
+		}
+		must(w.SetContract(w.ctx, c))
+		w.live(homes, lease)
+		w.ok(w.authority.DeclareSale(w.ctx, api.Declaration{
+			From: from, To: time.Now().Add(-time.Second), Product: c.Product, Sustain: c.Sustain, Reason: "the old audit log",
+			Share: c.Shares["north"] + c.Shares["coast"], Shares: c.Shares, Prices: c.Prices,
+		}))
+		m, own := must(w.Month(w.ctx, thisMonth())), must(w.Earnings(w.ctx, homes[0].ID, thisMonth())).Totals
+		if m.ContractUnset || !m.Hours[1].Forgotten || !slices.Contains(own[len(own)-1].Caveats, "forgotten") {
+			w.Errorf("the month is %+v, and a home has earned %+v", m, own)
+		}
+	})
 }

@@ -81,7 +81,7 @@ func (s *Server) reckon(ctx context.Context, in MonthPath) (none pay.Reckoning, 
 		return none, books, err
 	}
 	t := s.cfg.FleetConfig().Topology
-	floors, err := s.floors(ctx, &t, books.Floors)
+	floors, err := s.floors(ctx, &t, t.Shards(), books.Floors)
 	if err != nil {
 		return none, books, err // a sum without that shard would look like a shortfall
 	}
@@ -102,11 +102,11 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	return reply(m, nil)
 }
 
-func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
+func (s *Server) floors(ctx context.Context, t *topology.Topology, shards []shard.ID, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
 	var mu sync.Mutex
 	floors := make(map[shard.ID][]availability.PeriodFloor)
 	asking, ctx := errgroup.WithContext(ctx)
-	for _, id := range t.Shards() {
+	for _, id := range shards {
 		asking.Go(func() error {
 			own, err := s.cfg.Shards.Availability(ctx, id, q.For(t, id))
 			mu.Lock()

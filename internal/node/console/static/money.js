@@ -5,7 +5,7 @@ import { date, show } from "./feed.js";
 import { fixed } from "./format.js";
 import { toInput } from "./time.js";
 
-const CAVEATS = { open: "a statement is open", estimated: "estimated", undecided: "some hours are undecided", unpriced: "no price" };
+const CAVEATS = { open: "a statement is open", estimated: "estimated", undecided: "some hours are undecided", unpriced: "no price", forgotten: "some time was forgotten" };
 
 const caveats = (row) => el("span.warning", (row.caveats ?? []).map((name) => CAVEATS[name]).join(", "));
 
