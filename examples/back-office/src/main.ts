@@ -14,7 +14,7 @@ function connect(): Cluster {
 
 async function book(region: string, from: string, to: string, mw: string) {
   const watts = Math.round(Number(mw) * 1e6);
-  if (!Number.isFinite(watts)) throw new Error(`${mw} is not a number of megawatts`);
+  if (mw.trim() === "" || !Number.isFinite(watts)) throw new Error(`"${mw}" is not a number of megawatts`);
   const { contract } = await connect().book([{ region, from, to, share_w: watts }]);
   console.log(JSON.stringify(contract.blocks));
 }
