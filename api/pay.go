@@ -106,6 +106,7 @@ type MonthEvent struct {
 	Event    uint64 `json:"event"`
 	Revision int    `json:"revision" doc:"Zero if it has not been settled with every shard."`
 	Closed   bool   `json:"closed"`
+	Unscored bool   `json:"unscored,omitempty" doc:"That revision has no pay factor, so the pay of its hours is not known."`
 }
 
 // A HoldersPage lists how much some of a region's homes held in a month. A home's part of each of its region's figures is in proportion to its own.

@@ -88,8 +88,11 @@ func printMonth(t table, m *api.Month) {
 		t.row(sum.Region, summed(sum.Sold, sum.Known.Sold, 1e6, 3), scaled(&sum.Held, 1e6, 3, ""),
 			summed(sum.Payable, sum.Known.Payable, 1e6, 3), summed(sum.Delivered, sum.Known.Delivered, 3.6e9, 2))
 	}
-	var unsettled, open []uint64
+	var unsettled, unscored, open []uint64
 	for _, e := range slices.Concat(m.Earlier, m.Events) {
+		if e.Unscored {
+			unscored = append(unscored, e.Event)
+		}
 		if e.Revision == 0 {
 			unsettled = append(unsettled, e.Event)
 		} else if !e.Closed {
@@ -98,6 +101,9 @@ func printMonth(t table, m *api.Month) {
 	}
 	if unsettled != nil {
 		t.line("\nevents %v are not settled: run prearm settle on each", unsettled)
+	}
+	if unscored != nil {
+		t.line("\nthe statements of events %v have no pay factor, so their hours have no pay: prearm settle says why", unscored)
 	}
 	if open != nil {
 		t.line("\nthe statements of events %v are not closed, so their figures may change", open)

@@ -118,12 +118,12 @@ func TestPayGivesTheDeclarationThatItsUnknownHoursNeed(t *testing.T) {
 // O2102.
 func TestPayAfterARestoreAsksForTheContractAndSaysWhatEarnsNothing(t *testing.T) {
 	o := operatorOfAStandIn(t, map[string]string{
-		"/v1/months/2030-01": `{"time_zone": "UTC", "contract_unset": true, "regions": [{"region": "north"}],
+		"/v1/months/2030-01": `{"time_zone": "UTC", "contract_unset": true, "regions": [{"region": "north"}], "events": [{"event": 7, "revision": 1, "unscored": true}],
 			"hours": [{"from": "2030-01-01T00:00:00Z", "region": "north", "forgotten": true}]}`,
 		"/v1/months/2030-01/homes":      `{"homes": []}`,
 		"/v1/months/2030-01/energy.csv": "device,name,region,energy_j\n",
 	})
-	o.types("pay 2030-01 --out .", command.ExitOK, "first give prearm contract set", "that time earns nothing")
+	o.types("pay 2030-01 --out .", command.ExitOK, "first give prearm contract set", "that time earns nothing", "events [7] have no pay factor")
 	if got := o.reads("2030-01-hours.csv"); !strings.HasSuffix(got, ",forgotten\n") {
 		t.Errorf("the hours are\n%s", got)
 	}

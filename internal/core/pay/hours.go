@@ -53,7 +53,8 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		if c.Event.Crossing < span.From {
 			list = &m.Earlier
 		}
-		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
+		r := settled(c)
+		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: r.Number, Closed: c.Event.Closed, Unscored: r.Number != 0 && !r.Scored()})
 	}
 	return Reckoning{m, rates, all, books.Events}
 }

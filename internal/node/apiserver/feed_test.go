@@ -3,6 +3,7 @@ package apiserver_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,6 +61,9 @@ func TestTheFeedTellsOfEventsStatementsAlarmsAndDevices(t *testing.T) {
 			devices.tagged devices.rerated devices.removed devices.returned devices.moved devices.revoked devices.forgotten`)
 		if got := slices.Compact(typesOf(items, "dev", "event", "statement")); !slices.Equal(got, want) {
 			w.Errorf("the feed has %q,\nwant %q", got, want)
+		}
+		if text := string(must(json.Marshal(items))); strings.Contains(text, homes[0].Name) || strings.Contains(text, "mill") {
+			w.Errorf("the feed has the name or the tag of a forgotten device: %s", text)
 		}
 		var suspension []string
 		for _, item := range items {

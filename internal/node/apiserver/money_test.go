@@ -449,3 +449,21 @@ func TestAMonthSaysWhatARestoreHasLeftUnpaid(t *testing.T) {
 		}
 	})
 }
+
+// O2102.
+func TestAMonthNamesTheStatementsThatHaveNoPayFactor(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.ok(w.authority.TrustClock(w.ctx, api.TrustWall))
+		w.homes("coast", 1)
+		w.dip()
+		began := time.Now()
+		w.ok(w.PostMeter(w.ctx, []api.Sample{{Time: began.Add(-time.Second), Hz: 50}, {Time: began, Hz: 49.6}})) // and its end is not measured
+		time.Sleep(time.Minute)
+		for event := range uint64(2) {
+			must(w.Settle(w.ctx, event+1))
+		}
+		if events := must(w.Month(w.ctx, thisMonth())).Events; events[0].Unscored || !events[1].Unscored {
+			w.Errorf("the events are %+v", events)
+		}
+	})
+}
