@@ -67,7 +67,7 @@ The run at a million was stopped to free its cores. A booking's cost goes by reg
 
 ## What is left
 
-- A removed home has a record in every event, `missing` if it is unplugged, until the authority revokes it. Leaving it out needs dated stays in settlement, which a replay would have to keep.
+- A removed home has a row in every event until the authority revokes it. [Its status is now `removed`](bugs/O2100-a-removed-home-is-missing.md), and was `missing`.
 - Between a restore and `device confirm`, a customer who left after the backup can be given a share. A replayed removal is the authority's in the new log, so if the first was a thief's, `customer undo` no longer sees it.
 - Tags that a thief has replaced come back only from the aggregator's own records.
 - `customer undo` and `device confirm` read the whole audit log, and ask about each device by itself.

@@ -69,6 +69,6 @@ The last six are among those with the most crossings. A reserve of 91% passes be
 
 ## What is left
 
-- After a restore, `pay` and `settle` tell the operator to declare the sales, even when it is the contract that has yet to be set in full.
+- After a restore, `settle` tells the operator to declare the sales, even when it is the contract that has yet to be set in full. `pay` did too, [until it was mended](bugs/O2102-pay-does-not-say-why-hours-are-unpaid.md).
 - An inverter that restarts looks like an owner who has taken the battery back, so its schedule waits for 10 minutes.
 - Two messages with the same `issued` cannot be put in order, so the later to arrive wins, even if it is the broker's old copy.

@@ -38,7 +38,7 @@ type Member struct {
 	// RevokedInGap, in an [extract.Extract], says that Revoked is the date of a forgotten revocation. The shard may have served it until that was repeated.
 	RevokedInGap bool
 	// OutSince, in an [extract.Extract] for an event, is zero unless it had been removed by the event's end. It has held no share since.
-	OutSince unit.UTC
+	OutSince unit.UTC `json:",omitempty"`
 	// revokedEra, unless zero, is that of a revocation in another shard: see [Member.Follow].
 	revokedEra checkin.Era
 }
