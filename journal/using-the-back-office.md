@@ -5,8 +5,8 @@ A tester who wrote none of it used them together, as an aggregator would, from [
 
 ## What was tried
 
-Five real nodes and 320 simulated homes in two priced groups ran for MINUTES minutes, with a dip every four. The machine was crowded, so no time here is a benchmark.
-The command and the TypeScript client followed the feed throughout. The build was changed at the restore, to one with the first three mends below.
+Five real nodes and 320 simulated homes in two priced groups ran for 31 minutes, with a dip every four. The machine was crowded, so no time here is a benchmark.
+The command and the TypeScript client followed the feed throughout. The build was changed at the restore, to one with most of the first three mends below.
 
 | what | result |
 |---|---|
@@ -19,7 +19,9 @@ The command and the TypeScript client followed the feed throughout. The build wa
 | 70 variants of eight of those rows | 37 gave the same result, and 30 were refused with their cause. Three would book no prices: two had a warning, and the third a currency that had been spoilt on purpose |
 | A restore that forgot seven minutes, two dips, two removals, a return and a move | All four changes were replayed. Both statements came back with the same counts and energy. A forgotten cursor was refused, and an older one met the `gap` |
 | `pay`, over that restore and into a block with two prices | 52.45 EUR and 156.58 SEK, where the seconds that were not forgotten give 52.8 and 157.8 by hand. The rows of the earnings added up to the revenue exactly |
-LATER
+| A booking by the client, a move and the week again, with the fleet group's leader killed and a shard's paused in a dip | Each was done once. The client took 17 s. Both followers again had the same items as a fresh reading, 128 since the backup |
+| 39 removed homes and 44 others, all unplugged | Four statements counted 44 as `missing`, and left 39 out of their records as `removed` |
+| `pay` at the end, through a third price and a block with none | 156.08 EUR and 379.45 SEK. That is within 1.5% of what was sold in the time that was not forgotten, and the block was `unpriced` |
 
 ## What was wrong
 
