@@ -21,7 +21,7 @@ The command and the TypeScript client followed the feed throughout. The build wa
 | `pay`, over that restore and into a block with two prices | 52.45 EUR and 156.58 SEK, where the seconds that were not forgotten give 52.8 and 157.8 by hand. The rows of the earnings added up to the revenue exactly |
 | A booking by the client, a move and the week again, with the fleet group's leader killed and a shard's paused in a dip | Each was done once. The client took 17 s. Both followers again had the same items as a fresh reading, 128 since the backup |
 | 39 removed homes and 44 others, all unplugged | Four statements counted 44 as `missing`, and left 39 out of their records as `removed` |
-| `pay` at the end, through a third price and a block with none | 156.08 EUR and 379.45 SEK. That is within 1.5% of what was sold in the time that was not forgotten, and the block was `unpriced` |
+| `pay` at the end, through a third price and a block with none | 156.08 EUR and 379.45 SEK. That is within 1.6% of what was sold in the time that was not forgotten, and the block was `unpriced` |
 
 ## What was wrong
 
