@@ -36,6 +36,7 @@ type Reckoning struct {
 // Month returns the hours of a span, in order of time and then of region. floors has each shard's answer to books.Floors.
 func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, floors map[shard.ID][]availability.PeriodFloor) Reckoning {
 	m := api.Month{From: span.From.Time(), To: span.To.Time(), Regions: []api.RegionMonth{}, Hours: []api.RegionHour{}, Events: []api.MonthEvent{}}
+	m.ContractUnset = books.Unconfirmed
 	for _, region := range regions {
 		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
@@ -46,6 +47,7 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		for i, region := range regions {
 			row, own := rest[:n].hour(i, region.Name, events)
 			row.Delivered, row.RegionUnknown = delivered(events, region, hour)
+			row.Forgotten = slices.ContainsFunc(rest[:n], func(s stretch) bool { return s.lostPay(i, region.Name, books.Forgotten) })
 			addHour(&m.Regions[i], &row)
 			m.Hours, rates[region.Name] = append(m.Hours, row), append(rates[region.Name], own...)
 		}
@@ -56,7 +58,8 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		if c.Event.Crossing < span.From {
 			list = &m.Earlier
 		}
-		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: settled(c).Number, Closed: c.Event.Closed})
+		r := settled(c)
+		*list = append(*list, api.MonthEvent{Event: uint64(c.Event.ID), Revision: r.Number, Closed: c.Event.Closed, Unscored: r.Number != 0 && !r.Scored()})
 	}
 	return Reckoning{Month: m, Rates: rates, stretches: all, events: books.Events, step: time.Hour}
 }

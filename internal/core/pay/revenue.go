@@ -26,11 +26,12 @@ const (
 	Estimated
 	Undecided
 	Unpriced
+	Forgotten
 )
 
 // Names returns them as the API does.
 func (c Caveats) Names() (names []string) {
-	for i, name := range []string{"open", "estimated", "undecided", "unpriced"} {
+	for i, name := range []string{"open", "estimated", "undecided", "unpriced", "forgotten"} {
 		if c&(1<<i) != 0 {
 			names = append(names, name)
 		}
@@ -137,7 +138,7 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 			if forgotten := s.continuous != 0 && rate.Undecided; sale.Watts == 0 && (s.known() || rate.Held == 0) && !forgotten {
 				continue
 			}
-			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(r.estimated(step, i) || sale.PayAssumed, Estimated)
+			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(sale.PayAssumed, Estimated)|r.caveatsOf(step, i)
 			own := portion(rate.Payable, min(s.held[i], s.sold(region.Region)), s.counted[i])
 			if sale.Watts > 0 {
 				prices.ring(earned, sale, own)
@@ -156,10 +157,14 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 	return all
 }
 
-// estimated reports whether a region's figures for an hour are. A continuous product has none.
-func (r *Reckoning) estimated(hour, region int) bool {
+// caveatsOf returns those of a region's figures for an hour. A continuous product has no such figures.
+func (r *Reckoning) caveatsOf(hour, region int) Caveats {
 	i := hour*len(r.Regions) + region
-	return i < len(r.Hours) && (r.Hours[i].Estimated || r.Hours[i].CoverAssumed)
+	if i >= len(r.Hours) {
+		return 0
+	}
+	row := &r.Hours[i]
+	return flag(row.Estimated || row.CoverAssumed, Estimated) | flag(row.Forgotten, Forgotten)
 }
 
 func flag(is bool, c Caveats) Caveats {

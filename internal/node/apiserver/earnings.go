@@ -77,7 +77,12 @@ func (s *Server) payrollsOf(ctx context.Context, in MonthPath, device checkin.De
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.Go(func() error { return s.askOffers(ctx, t, dips) })
 	asking.Go(func() (err error) {
-		dips.Reckoning, err = s.reckon(ctx, t, span, &books)
+		shards := t.Shards()
+		if device != 0 { // so that a shard which is away holds up only the homes whose pay depends on it
+			asked := each(regionsOf(t, device), func(r topology.Region) string { return r.Name })
+			shards = slices.Concat(each(pay.Bearing(t.Regions, books.Sales, asked), func(r topology.Region) []shard.ID { return r.Shards })...)
+		}
+		dips.Reckoning, err = s.reckon(ctx, t, shards, span, &books)
 		return err
 	})
 	asking.Go(func() error {
@@ -92,12 +97,17 @@ func (s *Server) payrollsOf(ctx context.Context, in MonthPath, device checkin.De
 	return all, err
 }
 
+// regionsOf returns the regions that a device has been in, or all of them for no device.
+func regionsOf(t *topology.Topology, device checkin.DeviceID) []topology.Region {
+	return slices.DeleteFunc(slices.Clone(t.Regions), func(r topology.Region) bool {
+		return device != 0 && !slices.ContainsFunc(t.Routes.Of(device).Shards, func(id shard.ID) bool { return slices.Contains(r.Shards, id) })
+	})
+}
+
 func (s *Server) askOffers(ctx context.Context, t *topology.Topology, p *payroll) (err error) {
 	var shards []shard.ID
-	for _, region := range t.Regions {
-		if device := p.query.Device; device == 0 || slices.ContainsFunc(t.Routes.Of(device).Shards, func(id shard.ID) bool { return slices.Contains(region.Shards, id) }) {
-			p.asked, shards = append(p.asked, region.Name), append(shards, region.Shards...)
-		}
+	for _, region := range regionsOf(t, p.query.Device) {
+		p.asked, shards = append(p.asked, region.Name), append(shards, region.Shards...)
 	}
 	p.regions = t.Regions
 	p.offers, err = askEach(ctx, shards, func(ctx context.Context, id shard.ID) (*earnings.Offers, error) {

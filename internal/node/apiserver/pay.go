@@ -73,9 +73,9 @@ type monthQuery struct {
 	Bare bool `query:"bare" doc:"Leave out the hours and the days."`
 }
 
-// reckon works out a month of the products for dips.
-func (s *Server) reckon(ctx context.Context, t *topology.Topology, span settlement.Span, books *fleet.Month) (none pay.Reckoning, _ error) {
-	floors, err := s.floors(ctx, t, books.Floors)
+// reckon works out a month of the products for dips, from the floors of some shards.
+func (s *Server) reckon(ctx context.Context, t *topology.Topology, shards []shard.ID, span settlement.Span, books *fleet.Month) (none pay.Reckoning, _ error) {
+	floors, err := s.floors(ctx, t, shards, books.Floors)
 	if err != nil {
 		return none, err // a sum without that shard would look like a shortfall
 	}
@@ -88,7 +88,7 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	if err != nil {
 		return nil, err
 	}
-	reckoning, err := s.reckon(ctx, &config.Topology, span, &books)
+	reckoning, err := s.reckon(ctx, &config.Topology, config.Topology.Shards(), span, &books)
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +105,8 @@ func (s *Server) month(ctx context.Context, in *monthQuery) (*body[api.Month], e
 	return reply(m, nil)
 }
 
-func (s *Server) floors(ctx context.Context, t *topology.Topology, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
-	return askEach(ctx, t.Shards(), func(ctx context.Context, id shard.ID) ([]availability.PeriodFloor, error) {
+func (s *Server) floors(ctx context.Context, t *topology.Topology, shards []shard.ID, q fleet.FloorsQuery) (map[shard.ID][]availability.PeriodFloor, error) {
+	return askEach(ctx, shards, func(ctx context.Context, id shard.ID) ([]availability.PeriodFloor, error) {
 		return s.cfg.Shards.Availability(ctx, id, q.For(t, id))
 	})
 }
@@ -155,7 +155,8 @@ func (s *Server) holders(ctx context.Context, in *holdersQuery) (*body[api.Holde
 	if err != nil {
 		return nil, err
 	}
-	reckoning, err := s.reckon(ctx, &s.cfg.FleetConfig().Topology, span, &books)
+	t := &s.cfg.FleetConfig().Topology
+	reckoning, err := s.reckon(ctx, t, t.Shards(), span, &books)
 	if err != nil {
 		return nil, err
 	}
