@@ -116,3 +116,38 @@ Once a sale has settled, ten minutes of calm ask for no acknowledgement, and the
 - The wait in `busy` with every battery selling. A storm's requests and replies have no continuous part, but its renewals do, and each shard's entry does a little more.
 - How far the power sags while a cut-off region is handed over. Each lease's room takes two steps of the lender to arrive, so we expect a few seconds' worth. Nothing plans a surplus for that, as loans for dips do.
 - What lending costs with hundreds of regions. Each step that moves room is a new fleet config, up to twice a second while a region is short, and each assignment works out a `Move` for its whole group.
+
+## The home
+
+The line is one more term of [the battery's sum](shared-battery.md). It is inside the baseline of each side's device, so neither device learnt anything of it.
+In package `battery`'s tests, one lossless battery of 5 kW and 10 kWh holds 1.8 kW each of FCR-N, FCR-D up and FCR-D down, and its reports of a dip and a rise are within 2%.
+A simulated home's, of 6.4 kWh, has a reach of 2.1 kW with nothing else sold, and 59 in 100 of them offered it.
+
+| choice | what lost, and why |
+|---|---|
+| **A share that is held stays on offer until it fades. More needs 30 minutes each way** | Offering only what has its whole hour. The charge is meant to wander down to half of that, so shares would have moved all the time |
+| **FCR-D's held share is offered from all of the energy** | Taking FCR-N's hour off first. FCR-D's energy lies beneath, so every low quarter-hour would have disarmed it for nothing |
+| **Only the part of a coming share that is not held is got ready, and by no more than that part's power** | Keeping all of it ready, which takes back each response as it is given. We first built the opposite, and stopped getting ready once any share was held. An empty battery then took a share of 1 W, and still had 1 W three hours later |
+| **The command follows a tenth of the share at once, and less once a second** | Each reading, which is 20 writes a second to an inverter |
+| **The line has its own offset, taken only near 50 Hz** | The one for dips, which follows any steady error of up to 5%. A battery that gave 95% would have logged 100% |
+| **A battery that stops short offers only what it gave, for 15 minutes** | Forgetting that when it obeys again, which we built first. One that took only 600 W of 1,620 was offering its full 3,732 W again within 20 s |
+| **The owner must turn it on** | On by default. Whoever lent a battery for rare dips did not agree to cycle it all day |
+
+A first bound on what the owner lends also counted charging against the offer for dips, which fell from 1,800 W to 1,647 W while the battery restored. It now bounds only the response.
+
+**Prequalification.**
+
+| choice | what lost, and why |
+|---|---|
+| **Only the continuous plan follows the signal** | Playing it to the whole device. The test of energy goes to 49.89 Hz, which would have activated FCR-D, and disarmed the region for hours. The flag is a field of its own, so older firmware refuses such a test |
+| **The test of energy is two halves, each from the threshold of restoring** | The operators' one signal of three hours. No home plays one of over an hour (promise 9), and they allow a start at the threshold |
+| **In it, the log's baseline leaves out the restoring** | Reading that from telemetry, as for FCR-D. A fleet that answers only falls is told nothing of restoring downwards. The operators' formula is for the sum anyway |
+
+**What it lacks.**
+
+- It has never run a real inverter, and the agent's tests of it are in virtual time, with a model battery.
+- While a battery follows the line, the agent seldom judges its speed in a dip, since its baseline has only just moved.
+- An inverter's error of gain on the line, which is saturated in a dip, is partly counted in that dip's report.
+- A fleet that answers rises is not told of a continuous plan's `room`. It sees only that the battery's offer has fallen.
+- The test of energy has no columns for restoring or fading, and there is no programme for continental FCR.
+- With a day of tallies the agent's state may take two pages of flash at each renewal. That wear was not measured.

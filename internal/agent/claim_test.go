@@ -96,7 +96,7 @@ func TestAnAgentStartsOnlyInItsOwnFolderAndOnTheSideThatWasProbed(t *testing.T) 
 func TestAnUpgradedAgentKeepsTheNodesThatTheFirstReleasesFetched(t *testing.T) {
 	read, _ := json.Marshal(enrolled) // it has only what that release knew
 	dir, sum, issued := folder(t.TempDir()), sha256.Sum256(read), enrolled
-	issued.FallbackLimit, issued.Envelope.Timed, issued.Envelope.SlowRestore = rating, 30, true
+	issued.FallbackLimit, issued.Envelope.Timed, issued.Envelope.SlowRestore, issued.Envelope.Continuous = rating, 30, true, plan.FCRN
 	must(t, dir.writeJSON(keysFile, keysRecord{Credential: sum[:], Directory: cluster.Directory.Signed}))
 	if dir.loadKept(issued).Directory == nil {
 		t.Error("it took its credential for a new one")
@@ -105,7 +105,7 @@ func TestAnUpgradedAgentKeepsTheNodesThatTheFirstReleasesFetched(t *testing.T) {
 	for _, part := range []any{issued, issued.Applicant, issued.Envelope, issued.Fallback} {
 		fields += reflect.TypeOf(part).NumField()
 	}
-	if fields != 30 {
+	if fields != 31 {
 		t.Errorf("a %T has %d fields: fetchedUnder must leave a new one out, as each released agent does", api.Credential{}, fields)
 	}
 }

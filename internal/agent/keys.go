@@ -91,7 +91,7 @@ func (r keysRecord) mayBeOf(own api.Credential) bool {
 func (r keysRecord) fetchedUnder(credential api.Credential) bool {
 	first := credential
 	first.FallbackLimit, first.Fallback.Levels = 0, api.Levels{}
-	first.Envelope.Side, first.Envelope.Timed, first.Envelope.SlowRestore = plan.Low, 0, false
+	first.Envelope.Side, first.Envelope.Timed, first.Envelope.SlowRestore, first.Envelope.Continuous = plan.Low, 0, false, 0
 	return bytes.Equal(r.Credential, digest(credential)) || bytes.Equal(r.Credential, digest(first))
 }
 

@@ -19,6 +19,9 @@ import (
 // mostArmedPercent of its sale is the most that a region may hold in a test of FCR-N. Any more is cover for others.
 const mostArmedPercent = 105
 
+// mostApart is how far the nodes' clocks may be from the meter's in such a test.
+const mostApart = 400 * time.Millisecond
+
 // playNormal plays a test of FCR-N. Homes file no reports of it, so the response is read from the measured log.
 func (p *Player) playNormal(ctx context.Context, test nordic.Test) (Result, error) {
 	var lags, batteries time.Duration
@@ -28,6 +31,13 @@ func (p *Player) playNormal(ctx context.Context, test nordic.Test) (Result, erro
 		}
 	})
 	if err != nil {
+		return Result{}, err
+	}
+	cluster, err := p.Client.Cluster(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := checkClocks(cluster); err != nil {
 		return Result{}, err
 	}
 	now, region, err := p.awaitNormal(ctx)
@@ -61,6 +71,21 @@ func (p *Player) playNormal(ctx context.Context, test nordic.Test) (Result, erro
 	r.Response = atSteps(seconds, func(s api.LogSecond) unit.Watts { return *s.Baseline - *s.Draw })
 	r.Baselines = atSteps(seconds, func(s api.LogSecond) unit.Watts { return *s.Baseline })
 	return r, nil
+}
+
+// checkClocks refuses a cluster whose log could be a second out of step with a signal, which would falsify the phase of a sine.
+// Homes play by their nodes' clocks, and the log is moved to the nearest second of the meter's.
+func checkClocks(c api.Cluster) error {
+	var meter time.Duration
+	if c.Clock.MeterAhead != nil {
+		meter = c.Clock.MeterAhead.Duration()
+	}
+	for _, node := range c.Nodes {
+		if apart := (meter - node.ClockAhead.Duration()).Abs(); apart > mostApart {
+			return fmt.Errorf("the clocks of a node and the reference meter are %v apart, and a test needs %v or less: synchronise them", apart, mostApart)
+		}
+	}
+	return nil
 }
 
 // checkWhole returns why a measured log is not that of a whole test, if it is not.

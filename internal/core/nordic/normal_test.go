@@ -96,7 +96,7 @@ func TestEachRuleForALimitedStoreOfFCRNFailsAFleetThatBreaksIt(t *testing.T) {
 		s := store{minutes: 30, fadesBelow: 5, restores: 0.34, restoringMean: 300, fadingMean: 300}
 		c.change(&s)
 		got := failures(t, s.playNormal(), 6)
-		if c.fails == "" && got != "" || c.fails != "" && !(strings.Contains(got, c.fails+" at 50.11 Hz") && strings.Contains(got, c.fails+" at 49.89 Hz")) {
+		if c.fails == "" && got != "" || c.fails != "" && (!strings.Contains(got, c.fails+" at 50.11 Hz") || !strings.Contains(got, c.fails+" at 49.89 Hz")) {
 			t.Errorf("%s: it fails %q, want %q each way", name, got, c.fails)
 		}
 	}
