@@ -22,6 +22,7 @@ func heldByKind(r *region) (held [checkin.EVCharger + 1]unit.Watts) {
 
 // The batteries offer 800 W a home, the heaters 300 W, and the cars 350 W. Heaters take turns at a hundredth of the line.
 func TestALineGoesToNoCarAndToHeatersOnlyInPart(t *testing.T) {
+	t.Parallel()
 	for perHome, heaters := range map[unit.Watts][2]int{600: {0, 1}, 900: {10, 20}, 1300: {15, 30}} {
 		w := newWorld(t, 1, static, 1000)
 		r, share := w.regions[0], 1000*perHome
@@ -73,6 +74,7 @@ func (w *world) runUnaudited(d time.Duration) {
 
 // K28. The batteries are nearly empty, so they could not carry the share that the world begins with.
 func TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		for _, weaker := range []unit.Watts{1, 2, 10} {
 			w := newWorld(t, seed, droop(), 500)

@@ -25,6 +25,7 @@ func keepPlan(l *liar, kept plan.Plan, offer unit.Watts, left time.Duration) fun
 }
 
 func TestAHomeThatPlaysDeafHoldsUpNoChangeOfContract(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ interval, left time.Duration }{
 		"control: slowly, with part of a lease left": {5 * time.Second, 60 * time.Second},
 		"with a whole lease left":                    {5 * time.Second, static.Lease},

@@ -12,6 +12,7 @@ import (
 
 // K59. The planner takes loads as they come, so a share may be sold only if any order of them makes it.
 func TestASmallRegionKeepsWhatItMaySellWithinTheTolerance(t *testing.T) {
+	t.Parallel()
 	for _, homes := range []int{5, 10, 20, 50} {
 		for _, battery := range []unit.Watts{0, 200, 2500} {
 			sold, offered := 0, unit.Watts(homes/5)*(13_000+2*battery)

@@ -26,6 +26,7 @@ func (w *world) reserve() float64 {
 }
 
 func TestARegionIsHandedOverAndBackWithNoHole(t *testing.T) {
+	t.Parallel()
 	for cover, allowed := range map[int]float64{100: 100, 25: 100, 10: 88} {
 		w := newWorld(t, 4, static, 800, 2000, 1200)
 		for _, r := range w.regions {
@@ -98,6 +99,7 @@ func TestALoadThatWasReleasedLateIsCountedAgain(t *testing.T) {
 }
 
 func TestHomesThatHearNoReplyAreHandedOverAndBack(t *testing.T) {
+	t.Parallel()
 	for _, percent := range []int{100, 30, 10} {
 		w := newWorld(t, 4, static, 800, 2000, 1200)
 		w.delay, w.loss = 200*time.Millisecond, 0.01
@@ -340,6 +342,7 @@ func TestADipMayTakeASecondToReachTheVoters(t *testing.T) {
 // The sensors of some homes fail after their region is cut off, so they respond and nobody
 // hears of it. They are the last to come back. Promise 5 must hold even if every shard fills its ceiling.
 func TestRoomIsKeptForFalseResponsesInASilentRegion(t *testing.T) {
+	t.Parallel()
 	terms := static
 	terms.Lease, terms.CheckIn, terms.Sustain = 30*time.Second, 5*time.Second, 2*time.Minute
 	w := newWorld(t, 1, terms, 2000, 4000)

@@ -153,6 +153,7 @@ func TestNoHomeHoldsUpAChangeOfContract(t *testing.T) {
 // Only one of the north's homes has power. It has a step at level 1, and in one
 // case is frozen whenever it can be without being found out.
 func TestNoHomeHoldsUpALoan(t *testing.T) {
+	t.Parallel()
 	for _, freezes := range []bool{false, true} {
 		w := newWorld(t, 1, droop(), 1000, 4000)
 		north := w.regions[0]
@@ -422,6 +423,7 @@ func TestWrongClocksRefillNoQuota(t *testing.T) {
 // A replica that is restored from a snapshot before every entry must stay the
 // same as one that never is.
 func TestLiesDoNotPartTheReplicas(t *testing.T) {
+	t.Parallel()
 	depth.SkipUnlessLongOrRace(t)
 	for seed := range uint64(20) {
 		w := newWorld(t, seed, droop(), 6)

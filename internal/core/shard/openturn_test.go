@@ -53,6 +53,7 @@ func TestEveryLeaseInASwapOutlastsAnOutageOfTenSeconds(t *testing.T) {
 
 // The first shard has only loads, and the second has batteries enough for the whole region.
 func TestASplitRegionTurnsToAProductForBatteriesWithNoGap(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		percent, dark int
 		lease         time.Duration
