@@ -965,4 +965,4 @@ Most are bugs that [the older table](../known-faults.md) leaves open for want of
 Two are wrong answers that the README had listed. A damaged leader is believed for a minute, which is our choice of period. And the dip before a fast meter's correction has no caveat, though the cluster has seen the step.
 The known issues also gain the open parts of the three rows above, B755's unmarked rows, and a line for K32 and K34. N60, which upgrading ends, stays with the earlier agents.
 
-A third, `TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers`, failed once when its step had only four cores, and shared them with two tests that book 772 blocks. Its page had heard from no node for 12 s. We infer that it was starved, since its neighbours took 240 to 370 s each. No test changed: the API's long tests now have a step of their own, on other cores.
+A third, `TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers`, failed once when its step had only four cores, and shared them with two tests that book 772 blocks. Its page had heard from no node for 12 s. We infer that it was starved, since its neighbours took 240 to 370 s each. No test changed: the API's long tests now have a step of their own, on other cores. In the same run the operating guide met its limit of five minutes under the race detector, while still going on, beside the README's demo. Those two now take turns.
