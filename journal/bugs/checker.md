@@ -925,7 +925,7 @@ By a second reader, who wrote none of them. The verdicts are from the code, and 
 
 | change | what it no longer catches |
 |---|---|
-| acb28086: both checkers give a slow battery 2.5 s to reach its power. Not declared | Such a battery that gives one watt at 1 s, and the rest up to 1.5 s later. Other homes are judged as before. The feature needs it, but it **adds an exemption to promise 1 and to line 1 of the promise check,** whose page says that no line is weakened. No doctored history tests the 2.5 s in either checker. Only `sim/check` demands that the product allows such a battery |
+| acb28086: both checkers give a slow battery 2.5 s to reach its power. Not declared | Such a battery that gives one watt at 1 s, and the rest up to 1.5 s later. Other homes are judged as before. The feature needs it, but it **adds an exemption to promise 1 and to line 1 of the promise check,** whose page says that no line is weakened. Line 78 still says that the probe refuses any response slower than 1 s. No doctored history tests the 2.5 s in either checker. Only `sim/check` demands that the product allows such a battery |
 | acb28086: the probe no longer refuses a battery that takes 0.4 s. Not declared | That refusal, since such a battery now passes as slow. `TestTheProbeRecordsWhenPowerStartsAndWhenItIsFull` demands that it is called so, and has five refusals. More simulated batteries pass too, so runs with `homes: measured` have other fleets |
 | acb28086: a shared battery's record may state the baseline from just before its response. Not declared | A baseline that is one command old. Both checkers also gain a rule that it may not rise in a dip |
 | e5c96a4b: the marked case `four` of droop becomes a test that the statement accounts for the excess | It no longer shows that pay is lost, so **C770 is open with no mark.** It bounds the excess only by what the statement admits. It is stricter in forbidding a shortfall, and f40c79c5 demands full pay on that trace at 300 kW |
@@ -966,3 +966,13 @@ Two are wrong answers that the README had listed. A damaged leader is believed f
 The known issues also gain the open parts of the three rows above, B755's unmarked rows, and a line for K32 and K34. N60, which upgrading ends, stays with the earlier agents.
 
 A third, `TestTabsThatWaitForAQuorumLeaveTheOverviewItsAnswers`, failed once when its step had only four cores, and shared them with two tests that book 772 blocks. Its page had heard from no node for 12 s. We infer that it was starved, since its neighbours took 240 to 370 s each. No test changed: the API's long tests now have a step of their own, on other cores. In the same run the operating guide met its limit of five minutes under the race detector, while still going on, beside the README's demo. Those two now take turns.
+
+### From there to 1fdb1268
+
+The same reader read these, and ran none. No mark, schedule, limit or checker changed.
+
+| change | verdict |
+|---|---|
+| 5c0425a9, 1fdb1268: CI plays the API's long tests, and the README's under the race detector, apart from the others | The same tests and limits. But it was done because tests in real time were starved, so they now meet less load |
+| 6d3460f6: the shard's slowest tests run side by side. 76f9f91d: the count of traffic offers today's mesh | As strict |
+| 23209661, ff82efb0, 483e2c2f, 964f56f1, 435e1f72 | Stricter. They only add tests and demands. ff82efb0 adds the outcome `removed` to promise 10's words, and we did not check that the checkers know it |
