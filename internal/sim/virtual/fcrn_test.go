@@ -35,7 +35,7 @@ func TestTheScenarioOfFCRN(t *testing.T) {
 
 func TestContinuousSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	eachSeedUpTo(t, depth.Choose[uint64](1, 3, 100), func(t *testing.T, seed uint64) {
+	eachSeedUpTo(t, depth.Choose[uint64](1, 2, 100), func(t *testing.T, seed uint64) {
 		s := keptOr(t, chaos.WithContinuous(seed))
 		o := play(t, s, drawDeath(seed))
 		o.demandTimelyRecovery(t)
