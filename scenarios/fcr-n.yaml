@@ -21,7 +21,7 @@ frequency:
     [60m30s, 49.7], [61m, 50.02], [63m, 50.11], [65m, 49.95], [68m, 50.04], [69m, 49.96], [69m5s, 49.75], [69m30s, 49.98],
     [72m, 50.05], [75m, 50]]
 amendments:
-  - {at: 45m, for: 30m, mw: {north: 0.07, south: 0.025}}
+  - {at: 45m, for: 45m, mw: {north: 0.07, south: 0.025}}
 continuous:
   product: nordic-fcr-n
   sales:
