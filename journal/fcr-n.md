@@ -151,3 +151,37 @@ A first bound on what the owner lends also counted charging against the offer fo
 - A fleet that answers rises is not told of a continuous plan's `room`. It sees only that the battery's offer has fallen.
 - The test of energy has no columns for restoring or fading, and there is no programme for continental FCR.
 - With a day of tallies the agent's state may take two pages of flash at each renewal. That wear was not measured.
+
+## The judges
+
+Both checkers read the same new records, and share no code. [The checker's page](../docs/checker.md#a-continuous-product) has the rules.
+
+| choice | what lost, and why |
+|---|---|
+| **Each change of a battery's true power is recorded** | Sums by quarter-hour, which are smaller. The host would then have done the checker's arithmetic, and neither the log nor the end of a lease could be judged. It takes about 20 bytes a second for each home |
+| **A scenario may begin with half-full batteries** | Giving every run half an hour of notice. A simulated minute costs about 4 s of processor, however few the homes. `scenarios/fcr-n.yaml` and the week do give notice |
+| **A schedule with a wrong clock has one long sale** | A change of sale in its dip, as the others have. A sale begins by the cluster's clock, so nothing could say when it was due |
+
+**What the first runs found.**
+
+- Empty batteries blocked charged ones, so 70 homes held 57% of a small sale. The cluster's section has the fix.
+- The log showed 1,650 W from a share of 81 W. A reading's baseline was the commanded one, which the inverter had yet to reach. It is now the nearest of the recent ones (`TestALagBehindTheWishIsNoPartOfTheLine`). So for up to 6 s after any other step, an error on the line can pass for that step's lag.
+- An event's report goes by the commanded baseline, so it lacks what the inverter still owed the line. That was up to 3% of one home's energy. The first checker allows a home exactly that much less, and still holds the event's total to 2%.
+- We first took 11 MB a day for this product's cost. That was a shard of 40 homes, in which any home with spare power for dips checks in every 2 s. In one of 400, a home that sells it uses **1.83 MB a day**, with IPv4 and UDP headers and without tallies (`TestFCRNTakesUnderTwoMegabytesADay`).
+
+| run, in virtual time | held | error | other figures |
+|---|---|---|---|
+| `scenarios/fcr-n.yaml` | 99.5% | 0.34% | plans at most 102.0%; 96.6% logged; records 0.4% under the true energy |
+| a restore in the sale's fourth minute | 100% | 0.21% | no record missing; 54% logged |
+| the real week's most one-sided 16 minutes; 59 batteries at 55% charge, 97 kW each of FCR-N and FCR-D | 100% | 1.31% | FCR-D sagged: see below |
+
+**Open.**
+
+- **FCR-D sagged to 66% for about 50 s** in that last run, from 10 s after FCR-N's sale began. The homes' offers for dips fell with it, and the API reported it. The sale was booked two minutes ahead, and the batteries were nearly fully sold. The cause is not known.
+- **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
+- **`TestContinuousSchedules/4` fails**, on `energy` and `contained`. It sells continental FCR, whose line is still moving when FCR-D begins. Reports lack up to 4% of a home's energy, and the fleet was scored 9% low at one moment. We take that for the third finding above, of which the allowance covers only the energy.
+  The simulator's truth counts the line as the inverter has followed it, and a device counts it as commanded. With a truth that did the same, the second checker broke `act` when a share rose in a dip. The cure is for `battery.Equipment` to follow the line's lag, as it does a wish's.
+- **Of its 100 seeds, only 1 to 4, 7, 9 and 10 have been played.** The others of those passed. Only the first checker judged them.
+- The scenario's first run broke `energy` by the third finding above, and its FCR-D block ended before the run did. Both were changed, and it has not been played again.
+- The four planted bugs were run together, and each broke its own rule. They have not been run one by one.
+- The witness does not look for tallies on the disks. No run sells FCR-D downwards beside FCR-N, which needs two clusters on one battery. No run used real processes.
