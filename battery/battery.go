@@ -190,10 +190,13 @@ func (m *Manager) restore(now unit.Instant, in *Input, normal, still bool) (draw
 		left, cushion := m.store(side, in)
 		if m.drills[side].on { // a drill is of one product
 			slices[Continuous] = Slice{}
-		} else if m.lineDrill.on {
-			slices[Event], left, cushion = Slice{}, m.lineStore(side, in), 0
 		}
-		w := -in.roundDown(-m.restorers[side].step(now, slices, left, cushion, normal))
+		var w unit.Watts
+		if m.lineDrill.on {
+			w = m.restoreInDrill(now, side, in, normal)
+		} else {
+			w = -in.roundDown(-m.restorers[side].step(now, slices, left, cushion, normal))
+		}
 		free := in.Room[back].most() - in.slices(back).Need().Watts - towards(back, m.wish)
 		if still {
 			w = min(w, m.restoring[side])

@@ -163,13 +163,14 @@ func TestInADrillTheLineIsRestoredAndFadedAsFromTheThreshold(t *testing.T) {
 		for i, minutes := range []time.Duration{0, 10, 10, 40} {
 			test.Signal.Points = append(test.Signal.Points, warrant.Point{At: minutes * time.Minute, Frequency: side.Frequency([...]unit.Millihertz{49_910, 49_890}[i/2])})
 		}
-		h.sides[plan.Low].test = test.Sign(authority)
-		h.run(10*time.Second, plan.Nominal)
+		h.sides[plan.Low].test, h.sides[plan.Low].line = test.Sign(authority), 1 // its share comes only in the test
+		h.run(10*time.Second+8*time.Minute, plan.Nominal)
+		h.sides[plan.Low].line = 1000
 		// It has given 6.45 minutes by the step, and 0.85 are restored after it. So 5 are left 19.4 minutes later.
 		for _, c := range []struct {
 			more        time.Duration
 			least, most unit.Watts
-		}{{9 * time.Minute, 545, 560}, {20 * time.Minute, 1000, 1000}, {174 * time.Second, 450, 550}, {4 * time.Minute, 0, 0}} {
+		}{{time.Minute, 555, 565}, {20 * time.Minute, 1000, 1000}, {174 * time.Second, 450, 550}, {4 * time.Minute, 0, 0}} {
 			h.run(c.more, plan.Nominal)
 			r := h.manager.Continuous(&h.in)
 			h.want("what it gives", side.Draw(r.Baseline-r.Draw), c.least, c.most)

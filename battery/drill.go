@@ -61,40 +61,55 @@ func (m *Manager) store(side plan.Side, in *Input) (left, cushion unit.Joules) {
 }
 
 // A lineDrill is the same test of a continuous slice. Each side begins at the threshold of restoring, so a signal may go either way.
+// Both rules run on a slice of the whole rating, of which the battery gives its share's part. So all homes keep in step, however
+// shares pass between them. A share is still withdrawn if the true store runs low.
 type lineDrill struct {
 	on bool
-	// given is how long the slice's full power would take to give what it has, less what it has taken.
-	given time.Duration
-	at    unit.Instant
+	// given is what that slice has given, less what it has taken, up to at. line and restoring are its draws since.
+	given           unit.Joules
+	at              unit.Instant
+	line, restoring unit.Watts
 }
 
 // runLineDrill begins, advances or ends it, and returns whether frequency is normal by its signal too.
 func (m *Manager) runLineDrill(now unit.Instant, in *Input, normal bool) bool {
-	d, c, share := &m.lineDrill, in.continuous(), in.slices(plan.Low)[Continuous].Watts
-	switch {
-	case c.Drill == 0 && d.on:
-		*d, m.faders[plan.Low][Continuous], m.faders[plan.High][Continuous] = lineDrill{}, fader{}, fader{}
-		m.line.taken = 0 // so that the real line is followed at once
-	case c.Drill == 0:
-	case !d.on:
-		*d = lineDrill{on: true, at: now}
-	default:
-		gives := -m.order.Line - m.order.Restoring
-		if share == 0 {
-			gives, share = c.Product.At(in.Rating, c.Drill), in.Rating
-		}
-		d.given, d.at = d.given+time.Duration(float64(now.Sub(d.at))*float64(gives)/float64(share)), now
+	d, c := &m.lineDrill, in.continuous()
+	if on := c.Drill != 0; on != d.on {
+		*d, m.faders[plan.Low][Continuous], m.faders[plan.High][Continuous] = lineDrill{on: on, at: now}, fader{}, fader{}
+		m.line.taken = 0 // so that the other line is followed at once
 	}
-	return normal && (c.Drill == 0 || isNormal(c.Drill))
+	if d.on && now.Sub(d.at) >= linePeriod {
+		d.given, d.at = d.given-energy(d.line+d.restoring, now.Sub(d.at)), now
+	}
+	d.restoring = 0
+	return normal && (!d.on || isNormal(c.Drill))
 }
 
-// lineStore returns the energy by which a side's continuous slice fades. The event's lies beneath it, and is left out.
-func (m *Manager) lineStore(side plan.Side, in *Input) unit.Joules {
-	s := in.slices(side)
-	left := in.Room[side].Energy - energy(s[Event].Watts, s[Event].Endurance)
-	if d := &m.lineDrill; d.on {
-		given := [...]time.Duration{plan.Low: d.given, plan.High: -d.given}[side]
-		return min(left, energy(s[Continuous].Watts, s[Continuous].RestoreBelow-given))
+// store returns the drill's slice, and the energy that it has left on a side.
+func (d *lineDrill) store(side plan.Side, in *Input) (Slice, unit.Joules) {
+	s := in.continuous().slice(in.Rating)
+	return s, energy(s.Watts, s.RestoreBelow) - [...]unit.Joules{plan.Low: d.given, plan.High: -d.given}[side]
+}
+
+// part returns the battery's part of what the drill's slice does.
+func (d *lineDrill) part(w unit.Watts, in *Input) unit.Watts {
+	if c := in.continuous(); c.Asked == 0 && c.Product.At(c.Watts, c.Drill) != 0 { // its share is too large for the test
+		return 0
 	}
-	return left
+	return w * in.slices(plan.Low)[Continuous].Watts / max(in.Rating, 1)
+}
+
+// restoreInDrill returns the watts by which the battery goes against a side.
+func (m *Manager) restoreInDrill(now unit.Instant, side plan.Side, in *Input, normal bool) unit.Watts {
+	s, left := m.lineDrill.store(side, in)
+	w := m.restorers[side].step(now, Slices{Continuous: s}, left, 0, normal)
+	m.lineDrill.restoring += towards(opposite(side), w)
+	return m.lineDrill.part(w, in)
+}
+
+// followInDrill returns the draw that the line adds.
+func (m *Manager) followInDrill(now unit.Instant, in *Input) unit.Watts {
+	d, c := &m.lineDrill, in.continuous()
+	d.line = m.faded(now, c.Product.At(in.Rating, c.Drill), func(side plan.Side) (Slice, unit.Joules) { return d.store(side, in) })
+	return d.part(d.line, in)
 }

@@ -55,14 +55,31 @@ func (m *Manager) followLine(now unit.Instant, in *Input) unit.Watts {
 	asked := min(max(in.continuous().Asked, -share), share)
 	urgent := share != l.share || max(asked-l.asked, l.asked-asked) >= share.Percent(linePercent) || max(asked, -asked) == share
 	var draw unit.Watts
-	for _, side := range sides {
-		w := max(towards(side, -asked), 0)
-		draw += towards(side, w-m.faders[side][Continuous].step(now, in.slices(side)[Continuous], m.lineStore(side, in), w))
+	if m.lineDrill.on {
+		draw = m.followInDrill(now, in)
+	} else {
+		draw = m.faded(now, asked, in.lineStore)
 	}
 	if urgent && (asked != l.asked || share != l.share) || now.Sub(l.taken) >= linePeriod {
 		l.asked, l.share, l.wanted, l.taken = asked, share, draw, now
 	}
 	return l.wanted
+}
+
+// faded returns the draw for what a line asks, less what has faded of each side's slice.
+func (m *Manager) faded(now unit.Instant, asked unit.Watts, store func(plan.Side) (Slice, unit.Joules)) (draw unit.Watts) {
+	for _, side := range sides {
+		s, left := store(side)
+		w := max(towards(side, -asked), 0)
+		draw += towards(side, w-m.faders[side][Continuous].step(now, s, left, w))
+	}
+	return draw
+}
+
+// lineStore returns a side's continuous slice and its energy. The event's lies beneath that, and is left out.
+func (in *Input) lineStore(side plan.Side) (Slice, unit.Joules) {
+	s := in.slices(side)
+	return s[Continuous], in.Room[side].Energy - energy(s[Event].Watts, s[Event].Endurance)
 }
 
 // note takes the line's part of a new command. It returns what the last order's would have been with that.

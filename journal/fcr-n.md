@@ -142,6 +142,10 @@ A first bound on what the owner lends also counted charging against the offer fo
 | **Only the continuous plan follows the signal** | Playing it to the whole device. The test of energy goes to 49.89 Hz, which would have activated FCR-D, and disarmed the region for hours. The flag is a field of its own, so older firmware refuses such a test |
 | **The test of energy is two halves, each from the threshold of restoring** | The operators' one signal of three hours. No home plays one of over an hour (promise 9), and they allow a start at the threshold |
 | **In it, the log's baseline leaves out the restoring** | Reading that from telemetry, as for FCR-D. A fleet that answers only falls is told nothing of restoring downwards. The operators' formula is for the sum anyway |
+| **In it, each battery gives its share's part of one make-believe slice** | A make-believe store for each share, which we built first. Two fifths of the batteries got their shares only during the test, with stores that had drained unrestored. The fleet faded early, and was 33% from the formula |
+
+In `TestManagedBatteriesPassTheProgrammesOfFCRN`, 100 simulated homes with 15 kW passed the steps at 100.3 and 100.6%, stability at 0.96 against a least of 0.41, and performance at 0.50 of its bound. That was one run.
+Its test of energy has not been played to the end since the last choice above.
 
 **What it lacks.**
 
