@@ -170,7 +170,7 @@ Both checkers read the same new records, and share no code. [The checker's page]
 
 - Empty batteries blocked charged ones, so 70 homes held 57% of a small sale. The cluster's section has the fix.
 - The log showed 1,650 W from a share of 81 W. A reading's baseline was the commanded one, which the inverter had yet to reach. It is now the nearest of the recent ones (`TestALagBehindTheWishIsNoPartOfTheLine`). So for up to 6 s after any other step, an error on the line can pass for that step's lag.
-- An event's report goes by the commanded baseline, so it lacks what the inverter still owed the line. That was up to 3% of one home's energy. The first checker allows a home exactly that much less, and still holds the event's total to 2%.
+- When the line moves in a dip, an event's report can lack up to 4% of its home's energy. **This is not mended.** Our guess is that it lacks what the inverter still owed the line. An allowance for just that in the checker did not cover every case, and was taken out.
 - We first took 11 MB a day for this product's cost. That was a shard of 40 homes, in which any home with spare power for dips checks in every 2 s. In one of 400, a home that sells it uses **1.83 MB a day**, with IPv4 and UDP headers and without tallies (`TestFCRNTakesUnderTwoMegabytesADay`).
 
 | run, in virtual time | held | error | other figures |
@@ -183,9 +183,9 @@ Both checkers read the same new records, and share no code. [The checker's page]
 
 - **FCR-D sagged to 66% for about 50 s** in that last run, from 10 s after FCR-N's sale began. The homes' offers for dips fell with it, and the API reported it. The sale was booked two minutes ahead, and the batteries were nearly fully sold. The cause is not known.
 - **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
-- **`TestContinuousSchedules/4` fails**, on `energy` and `contained`. It sells continental FCR, whose line is still moving when FCR-D begins. Reports lack up to 4% of a home's energy, and the fleet was scored 9% low at one moment. We take that for the third finding above, of which the allowance covers only the energy.
-  The simulator's truth counts the line as the inverter has followed it, and a device counts it as commanded. With a truth that did the same, the second checker broke `act` when a share rose in a dip. The cure is for `battery.Equipment` to follow the line's lag, as it does a wish's.
-- **Of its 100 seeds, only 1 to 4, 7, 9 and 10 have been played.** The others of those passed. Only the first checker judged them.
-- The scenario's first run broke `energy` by the third finding above, and its FCR-D block ended before the run did. Both were changed, and it has not been played again.
+- **`TestContinuousSchedules/4` fails**, on `energy` and `contained`. It sells continental FCR, whose line is still moving when FCR-D begins. Reports lack up to 4% of a home's energy, and the fleet was scored 9% low at one moment. We take that for the third finding above. **Seed 9 fails too**, on `energy`, and has not been looked into.
+  The simulator's truth counts the line as the inverter has followed it, and a device counts it as commanded. With a truth that did the same, the second checker broke `act` when a share rose in a dip. A likely cure is for `battery.Equipment` to follow the line's lag, as it does a wish's.
+- **Of its 100 seeds, only 1 to 4, 7, 9 and 10 have been played.** Five passed, of which 1 to 3 before the change to rooms. Only the first checker judged them.
+- **`TestTheScenarioOfFCRN` fails** on `energy`, in 22 cases, by the third finding above. Its FCR-D block also ended before the run did. That was changed, and it has not been played again.
 - The four planted bugs were run together, and each broke its own rule. They have not been run one by one.
 - The witness does not look for tallies on the disks. No run sells FCR-D downwards beside FCR-N, which needs two clusters on one battery. No run used real processes.

@@ -64,21 +64,6 @@ func (s course) values(within span) []int64 {
 	return values
 }
 
-// lineLag returns the joules by which the battery was behind its line's commands in a span. A report goes by the
-// commanded baseline, which is the published one, so it may lack them. The event's total must still be within 2%.
-func (d *device) lineLag(s span) (joules float64) {
-	var behind course
-	for _, r := range d.life.Continuous {
-		if r.Kind == history.Follows {
-			behind = append(behind, step{r.At.Sub(d.Zero), max(r.Asked-r.Watts, 0)})
-		}
-	}
-	for during, watts := range behind.each {
-		joules += float64(watts) * max(min(during.to, s.to)-max(during.from, s.from), 0).Seconds()
-	}
-	return joules
-}
-
 // lineAsked returns what the device's continuous plan asked for. An event's baseline is the commanded one, less that.
 func (d *device) lineAsked() (asked course) {
 	for _, r := range d.life.Continuous {

@@ -41,7 +41,7 @@ func (d *device) joules(s span) (delivered, uncertainty float64) {
 func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	promise, sums := &d.findings.Energy, &d.findings.statements[event]
 	promise.Checked++
-	var least, most, uncertainty, lagged float64
+	var least, most, uncertainty float64
 	for _, r := range held {
 		a := &d.activations[r.activation]
 		whole, wholeUncertainty := d.joules(span{a.crossed(), a.to})
@@ -49,8 +49,7 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 		if a.recorded < a.to {
 			recorded, _ = d.joules(span{a.crossed(), a.recorded})
 		}
-		lag := d.lineLag(span{a.crossed(), a.to})
-		least, lagged = least+recorded-lag, lagged+lag
+		least += recorded
 		most += whole
 		uncertainty += wholeUncertainty
 	}
@@ -66,7 +65,7 @@ func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	}
 	sums.SettledJ += settled
 	sums.DeliveredJ += most
-	if lost := most - max(settled, least+lagged); lost > 0 {
+	if lost := most - max(settled, least); lost > 0 {
 		sums.UnknownJ += lost
 		promise.cannotJudge("a home lost power or its disk in mid-response, so nothing knows what it gave after its last checkpoint")
 	}
