@@ -145,7 +145,8 @@ A first bound on what the owner lends also counted charging against the offer fo
 | **In it, each battery gives its share's part of one make-believe slice** | A make-believe store for each share, which we built first. Two fifths of the batteries got their shares only during the test, with stores that had drained unrestored. The fleet faded early, and was 33% from the formula |
 
 In `TestManagedBatteriesPassTheProgrammesOfFCRN`, 100 simulated homes with 15 kW passed the steps at 100.3 and 100.6%, stability at 0.96 against a least of 0.41, and performance at 0.50 of its bound. That was one run.
-Its test of energy has not been played to the end since the last choice above.
+**Its test of energy fails, and that is open.** Only the high half was played. It gave 25.1 minutes before fading, which passes, but was up to 13.0% from the formula before fading, against our limit of 6%, and 10.8% in it, against 10%.
+It gave 0.61 of its share where 0.56 was due, and from about the 34th minute 0.09 to 0.13 too little. We do not know why. The fleet began nearly full, so shares may have been withdrawn for want of true room: compare the log's `armed_w` first. One battery alone follows the formula, in `TestInADrillTheLineIsRestoredAndFadedAsFromTheThreshold`.
 
 **What it lacks.**
 
