@@ -85,7 +85,8 @@ func (d *decision) inTheWay() bool {
 }
 
 // mayLeaveGap reports whether the shard would be short by that load alone, or can come no nearer to that beside it.
+// It can while another load has only just left, and that room is yet to be free.
 func (d *decision) mayLeaveGap() bool {
 	gap := d.mark(whole) - d.others.Floor.Total - d.keep.Watts
-	return gap <= 0 || gap <= d.Target.Percent(whole-coveredAt) && d.roomForBatteries() < gap
+	return gap <= 0 || gap <= d.Target.Percent(whole-coveredAt) && d.roomForBatteries() < gap && !d.isClosing(gap)
 }
