@@ -76,6 +76,33 @@ So it may as well pass their watts from one home to another: no dip gets more fo
 **It is not in the product,** since the manual, the API and line 103 of [the promise check](../promises/PROMISES.md) all say that no home's share rises then. Those would have to speak of a region's sum, and that is the owner's to change.
 Of whole clusters, only that one schedule has been played with it. Our first version counted the renewed plan and not the stated one, and so replaced no home that withdrew before it was first heard.
 
+## The sweep
+
+Seeds from 6200001 on were played once each, under order 1, in nineteen families. The staircases were left out. Of 952 schedules, 7 failed, and none broke a promise.
+There was time for about half of the 100 seeds: 52 of Fault; 51 of Block, Clock, Crowded, Forgetful, GivenUp, HandOver, Harsh, Product, Reboot, Rising, Selling, Site, Slow, SlowMachine, SlowNode, Uneven; 42 of Emptying, Growth.
+The code changed as the sweep went on: 157 ran at acb28086, 168 ran at d86becd2 with the first fixes, 62 ran at bf2fb477, 134 ran at 72a9efae, 306 ran at 122adf4d, 125 ran at 306d3b36.
+
+| schedule | at | short by | cause |
+|---|---|---|---|
+| GivenUp 6200002 | acb28086 | 1.6 kW, for 58 s | [K65](#replacing-homes-while-a-shard-relearns) |
+| Site 6200003 | acb28086 | 11.3 kW, for 2.5 s | [Uneven repayment](#repaying-evenly), which is mended, and V1190 |
+| HandOver 6200024 | 72a9efae | 2.7 kW, for 0.4 s | The end of V1602: every home had been dark until a second before |
+| Harsh 6200025 | 72a9efae | 2.2 kW, to the end | The drawing sells 161 kW of `droop` from homes that offer 147. Every watt was planned |
+| Block 6200026 | 72a9efae | 19.7 kW, for 0.16 s | A turn in a dip had left the homes no shares. At the release three nodes of ten were cut off, and most replies took 1.04 s |
+| Growth 6200035 | 122adf4d | 2.0 kW, for 0.2 s | A car that was off, with no plan, held the region at 96%. Two loads then stopped within 0.24 s. Why that car twice gave its plan back is not traced |
+| Emptying 6200035 | 122adf4d | the same | the same |
+
+No two have one cause, and none but the second is even partly mended. All are in [`schedules/`](schedules).
+
+**A wrong guess.** We put Block 6200026 down to homes that found no room, and were asked back only after a second. Asking them back sooner changed nothing there, and took 0.08 s off HandOver 6200024. It was taken out.
+
+## Two more that CI found
+
+- **Product 5300008, under order 3.** Three batteries were cut as they turned, for want of room under the line, and one's next exchange took 1.4 s. Such a battery now keeps its earlier plan while it is asked back, with no new lease.
+  That schedule has only 195 W to spare once its two cars have dropped out. In one course a battery could not last either, and the region was 677 W too short until the loads were back. Promise 5 forces that, so the schedule can fail again.
+- **The staircase of Site 8.** Two heaters that were too large for the line left in one entry, just as a battery dropped out. By reading, the second took the first's room, which was not yet free, for room that batteries could never have.
+  A load now waits while shares are changing hands. The schedule passes, but its course has changed, so that does not prove the reading.
+
 ## The marked gaps
 
 We looked for a watt or a second in each that nothing forces.
