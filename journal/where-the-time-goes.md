@@ -110,4 +110,28 @@ So neither matters there. Fewer packets and less work should: [copies](copies.md
 
 ## With storms that pace the next
 
-The forecast from calm is gone, and a report costs less. One machine cannot say whether that helps where the processor is the link, so the same 28 machines get one question: is `busy`'s p99 shorter than at 631aee1e, and do homes send fewer packets? The two builds take turns.
+Storms now lengthen the next one's timers, and batches pass between nodes once. One machine cannot say whether that helps where the processor is the link, so the same 28 machines get one question: is `busy`'s p99 shorter than at 631aee1e, and do homes send fewer packets? The two builds take turns.
+
+Each row is one run of `busy`, in this order, and kept every promise. The last column is what other tenants took from each of the seven nodes' machines in the run's last 200 s.
+
+| build | p99 wait of the seven storms, s | their mean | to "saved" | most packets that a home sent | taken, % |
+|---|---|---|---|---|---|
+| e8096966, which has the pacing alone | 12.6, 12.0, 12.9, 12.5, 13.9, 12.1, 16.8 | 13.3 | 10.4 to 14.7 | 3.0 | 8, 3, 2, 3, 7, 1, 24 |
+| 631aee1e | 10.8, 8.3, 9.9, 13.2, 13.9, 12.5, 13.4 | 11.7 | 7.4 to 12.6 | 3.2 | 1, 2, 2, 6, 2, 3, 13 |
+| b566518b | 12.2, 12.7, 10.6, 13.0, 12.2, 12.3, 13.0 | 12.3 | 9.5 to 12.2 | 2.9 | 4, 2, 2, 2, 3, 2, 48 |
+| b566518b, with no node ever passed over | 10.0, 8.0, 10.4, 9.9, 10.3, 10.0, 11.1 | 9.9 | 7.1 to 9.3 | 2.8 | 21, 2, 2, 12, 2, 2, 1 |
+| 631aee1e | 9.9, 9.7, 9.7, 8.9, 10.6, 9.8, 20.5 | 11.3 | 7.9 to 18.5 | 3.5 | 2, 2, 5, 2, 4, 4, 29 |
+| b566518b, with no node ever passed over | 9.1, 8.9, 9.7, 11.6, 9.8, 8.7, 9.2 | 9.6 | 7.7 to 10.8 | 2.8 | 11, 3, 2, 10, 2, 1, 7 |
+
+Seven homes in the first run, and 19 in the fifth, had not finished the last storm when the run ended. The last two runs also took three profiles of 5 s. The variant has `laggard.PassedOver` return nothing. No build had the three runs that a comparison needs.
+
+**As it ships, the new build is no quicker than the old, though homes send fewer packets.** The likely cause is that it passes over nodes which could still do most of their work.
+
+- In the first run the sixth node was called slow for its processor, and then held for its network, though tenants took only 1% of it. It carried over 60,000 packets a second for 4 s in all, where five others did for 55 to 72 s. The seventh was passed over too. So five nodes did the work of seven.
+- In the third run the sixth was called slow or late eight times, and the seventh, which was truly slow, was left out of nearly every storm.
+- With none passed over, a machine that had lost 21% still reached 83,000 packets a second, against 122,000 to 146,000 for the others. Those two runs had the best means, but neither had a machine as bad as the third run's.
+
+To pass a node over is all or nothing, and the target compares a slow node only with a dead one. So a node with three quarters of its speed costs as much as a dead one, and no test objects.
+The next step is to pass over only a node that is worse than none, or to give each a part by what it can carry. It needs a test that holds a mildly slow node to the cost of a sound one.
+
+We first guessed that the new code cost more for each packet, since its nodes spent 29% of their cores in it against 23%. The second run of 631aee1e spent 24 to 27%, and the variant 24 to 29%, so these runs do not show that.
