@@ -59,6 +59,13 @@ With three times as many batteries, a piece takes seven to ten minutes of one co
 
 The last six are among those with the most crossings. A reserve of 91% passes because a region may be one home short, and 5 kW is a tenth of this sale. Why it fell that far was not traced.
 
+## The guide's test won a race
+
+CI waited in vain for the guide's battery to discharge at about 1,925 W, which is what a share of 3,060 W leaves. Six runs on three crowded cores all stayed at 1,700 W instead.
+That is right: a battery keeps [110% of the sale](coming.md) ready, which is 3,300 W. The guide's figures had left that out.
+Its test restarts the agent just before that step, and a restarted agent has its plan a few seconds before it hears of the sale again. Only a poll in those seconds could pass.
+The guide now says 1.7 kW, and its test demands exactly that, of both the bound and the draw.
+
 ## What was not tried
 
 - A step of the box's clock, or the night on which the clocks change. Real agents took a schedule whose times had three different offsets, and only `TestAScheduleSpansAChangeOfTheClocks` plays that night.
