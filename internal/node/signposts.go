@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/cluster/rpc"
 	"prearm/internal/sys/clock"
@@ -30,6 +31,27 @@ func (n *Node) signpost() string {
 		return *posted
 	}
 	return ""
+}
+
+// astray returns the other nodes that have moved to places which the signpost does not show. They are up, but
+// no home can reach them. That lasts for seconds if a signer's link to one of them has taken a detour.
+func (n *Node) astray() []topology.NodeID {
+	if unposted := n.unposted.Load(); unposted != nil {
+		return *unposted
+	}
+	return nil
+}
+
+func (n *Node) noteAstray(places, posted []directory.Place) {
+	var astray []topology.NodeID
+	for _, p := range places {
+		if id := topology.NodeID(p.Node); id != n.self.ID && !slices.Contains(posted, p) {
+			astray = append(astray, id)
+		}
+	}
+	if !slices.Equal(astray, n.astray()) {
+		n.unposted.Store(new(astray))
+	}
 }
 
 // places returns where the nodes within reach are, if the directory has them elsewhere.
@@ -59,9 +81,11 @@ func (n *Node) postSignposts() {
 			posted, serial = nil, keys.Directory.Serial
 			n.posted.Store(nil)
 		}
+		n.noteAstray(s.Places, posted)
 		if !slices.Equal(s.Places, posted) && n.gatherSignatures(&s, keys.Directory) {
 			posted = s.Places
 			n.posted.Store(new(string(s.Append(nil))))
+			n.unposted.Store(nil)
 		}
 	}
 }

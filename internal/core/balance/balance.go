@@ -206,11 +206,18 @@ func (p *Plan) With(homes Sizes) *Plan {
 }
 
 // Avoid returns the gateways that a device should not turn to if the given one is silent: those that
-// are absent, and the one that would be lost with it.
-func (p *Plan) Avoid(id checkin.DeviceID, home topology.NodeID) (avoid checkin.Avoid) {
-	if d := p.shards[id.Shard()]; d != nil {
-		if i := slices.Index(d.gateways[:], home); i >= 0 {
-			return d.avoid[i]
+// are astray, which it has no way to reach, then those that are absent, and the one that would be lost with it.
+func (p *Plan) Avoid(id checkin.DeviceID, home topology.NodeID, astray ...topology.NodeID) (avoid checkin.Avoid) {
+	d := p.shards[id.Shard()]
+	if d == nil {
+		return avoid
+	}
+	if i := slices.Index(d.gateways[:], home); i >= 0 {
+		avoid = d.avoid[i]
+	}
+	for _, node := range astray {
+		if node != home && uint16(node) != avoid[0] && slices.Contains(d.gateways[:], node) {
+			avoid = checkin.Avoid{uint16(node), avoid[0]}
 		}
 	}
 	return avoid

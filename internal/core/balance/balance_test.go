@@ -126,6 +126,27 @@ func TestALostSitesHomesAreDividedEvenlyAndToldToAvoidIt(t *testing.T) {
 	})
 }
 
+func TestHomesAvoidNodesThatAreAstrayBeforeOneThatOnlySharesASite(t *testing.T) {
+	layout := cluster(t, 5, 3, 1000)
+	plan := New(layout, Basis{})
+	sample(layout, func(id checkin.DeviceID) {
+		for _, c := range []struct {
+			astray []topology.NodeID
+			want   checkin.Avoid
+		}{
+			{nil, checkin.Avoid{1}},
+			{[]topology.NodeID{2}, checkin.Avoid{2, 1}},
+			{[]topology.NodeID{2, 3}, checkin.Avoid{3, 2}},
+			{[]topology.NodeID{1}, checkin.Avoid{1}},
+			{[]topology.NodeID{4, 9}, checkin.Avoid{1}}, // its home gateway, and none of its gateways
+		} {
+			if got := plan.Avoid(id, 4, c.astray...); got != c.want {
+				t.Fatalf("with %v astray, a home of node 4 is to avoid %v, not %v", c.astray, got, c.want)
+			}
+		}
+	})
+}
+
 func TestHomesMoveOnlyForAGain(t *testing.T) {
 	large, small := cluster(t, 5, 1, 240_000), cluster(t, 5, 1, 1000)
 	noisy := Basis{Costs: Costs{1: 21_000, 2: 20_000, 3: 20_000, 4: 19_000, 5: 20_000}}

@@ -70,7 +70,7 @@ type replier struct {
 	keys           *Keys
 	plan           *balance.Plan
 	layout         topology.Topology
-	peers          []topology.NodeID
+	peers, astray  []topology.NodeID
 	node           storm.Node
 	slow           bool
 	commonProtocol checkin.Protocol
@@ -88,6 +88,9 @@ func (r *replier) begin() {
 	r.keys, r.plan, r.layout, r.peers = cfg.Keys(), cfg.Plan(), cfg.Topology(), cfg.Peers()
 	if len(cfg.Protocols) > 0 {
 		r.commonProtocol = cfg.CommonProtocol()
+	}
+	if cfg.Astray != nil {
+		r.astray = cfg.Astray()
 	}
 	r.node, r.slow = r.gateway.describe(), cfg.Slow()
 }
@@ -118,7 +121,7 @@ func (r *replier) reply(a answer, now unit.Instant) Outcome {
 	reply.Newer = to.protocol < r.commonProtocol
 	reply.Renew = r.asksToRenew(to, now)
 	reply.Gateways = r.redirection(to)
-	reply.Avoid = r.plan.Avoid(to.sender.Device, cmp.Or(topology.NodeID(reply.Gateways[0]), r.gateway.cfg.Self))
+	reply.Avoid = r.plan.Avoid(to.sender.Device, cmp.Or(topology.NodeID(reply.Gateways[0]), r.gateway.cfg.Self), r.astray...)
 	reply.Seats = r.seats(to)
 	if signpost := r.gateway.cfg.Signpost; signpost != nil && (to.renewing || reply.Gateways[0] != 0) {
 		reply.Signpost = signpost()
