@@ -20,6 +20,7 @@ import (
 // Otherwise it backs off, from 300 ms and doubling up to leaderTimeout.
 func (e *elector) runElection() {
 	rep := e.rep
+	defer e.abstains.Store(false)
 	began := time.Now()
 	lastResort := rep.nextResort()
 	var backOffUntil time.Time

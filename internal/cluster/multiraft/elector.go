@@ -31,6 +31,8 @@ type elector struct {
 	// invitedTo is the term that a leader last asked it to win, and yieldUntil an instant: see transfer.go.
 	invitedTo  atomic.Uint64
 	yieldUntil atomic.Int64
+	// abstains says that it takes its own node for slow, and leaves the present election to the others: see slow.go.
+	abstains atomic.Bool
 
 	mu    sync.Mutex
 	tally *voteTally // of the newest campaign
@@ -97,6 +99,7 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 		return nil, errNotReady
 	}
 	run, status := r.Fixed(), rep.elector.ownStatus()
+	status.electable = status.electable && !rep.elector.abstains.Load()
 	status.pledge = rep.testimony.show(from, run)
 	rep.notebook.hearFrom(from, run)
 	return status.encode(), r.End()

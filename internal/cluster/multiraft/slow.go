@@ -91,7 +91,8 @@ func (h *Host) ousts(group GroupID, leader NodeID, seats topology.Seats) bool {
 }
 
 // surveySound surveys the seats for an election. If those that are not slow could hold it, it
-// neither waits for the others nor heeds them, and a slow asker leaves it to the rest.
+// neither waits for the others nor heeds them, and a slow asker leaves it to the rest. It tells them
+// so when asked, since it goes on believing that it is late after they have stopped, and they would wait for it.
 func (e *elector) surveySound(timeout time.Duration) survey {
 	h, seats := e.rep.host, e.rep.seats()
 	suffice := func(s survey) bool {
@@ -108,7 +109,9 @@ func (e *elector) surveySound(timeout time.Duration) survey {
 		return voters > maxFaults && electable
 	}
 	s := e.surveyPeers(timeout, suffice)
-	if !suffice(s) {
+	sufficient := suffice(s)
+	e.abstains.Store(sufficient && h.Slow(h.self))
+	if !sufficient {
 		return s
 	}
 	for seat, node := range seats {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"prearm/internal/cluster/laggard"
 )
 
 // slowDown makes each sync of the nodes' logs and votes take its time, until they restart.
@@ -227,6 +229,32 @@ func TestACandidateWithASlowDiskIsElectedByThreeOthers(t *testing.T) {
 			c.await("a commit", 10*time.Second, func() bool { return c.save(f[(slow+2)%4], probeInterval) })
 			if took := time.Since(began); took > 800*time.Millisecond {
 				t.Errorf("with node %d slow, the next commit took %v", f[slow], took)
+			}
+		})
+	}
+}
+
+// A node that was late goes on believing so after its peers have stopped. It does not campaign, so they must not wait for it.
+func TestNobodyWaitsForACandidateThatAloneThinksItIsLate(t *testing.T) {
+	for late := range 4 {
+		inCluster(t, roomy, func(c *cluster) {
+			leader, f := c.settle()
+			c.mustSave(leader, 1)
+			time.Sleep(3 * time.Second)
+			h := c.node(f[late])
+			h.mu.Lock()
+			for _, id := range except(f[late]) {
+				h.gauge.Hear(id, laggard.Word{Doubts: []laggard.Verdict{{ID: f[late], Cause: laggard.Late}}})
+			}
+			h.mu.Unlock()
+			h.checkPace()
+			other := f[(late+1)%4]
+			if !h.Slow(f[late]) || c.node(other).Slow(f[late]) {
+				t.Fatalf("node %d is not late in its own eyes alone", f[late])
+			}
+			c.net.split(leader)
+			if !c.save(other, 1500*time.Millisecond) {
+				t.Errorf("the election waited for node %d:%s", f[late], c)
 			}
 		})
 	}
