@@ -134,6 +134,9 @@ func (d *decision) coveredWithout() bool {
 	if d.tooMuchLoad(d.keep.Watts) && d.Limit > 0 {
 		return d.others.Floor.Total >= d.Target.Percent(whole-contract.TolerancePercent)
 	}
+	if o := d.others; o.Offered == o.OfferedSwitched && d.displaced() == 0 && o.Planned.Total+d.keep.Watts <= d.mark(high) {
+		return false // loads alone need the surplus: any of them may stop while the region is cut off (V2220)
+	}
 	return d.others.Floor.Total >= d.mark(whole)+max(0, d.displaced()-d.Target.Percent(contract.TolerancePercent)) && !d.leavesDent()
 }
 
