@@ -979,10 +979,21 @@ The same reader read these, and ran none. No mark, schedule, limit or checker ch
 
 ## What the whole run found afterwards
 
-CI failed on 57967d7d in more ways than one run could mend. These changes to checks came of it.
+CI failed on 57967d7d in more ways than one run could mend. These changes to checks came of it. A second reader, who wrote none of them, read everything up to 04f8c613 and ran nothing.
 
 | change | who read it | verdict |
 |---|---|---|
-| The guide to sharing a battery waits for -1,700 W, and not for about -1,925 | a maintainer who did not write it | As strict. The old figure held only for 2 or 3 s after the agent restarted, and the new one is exact and lasts |
-| The upgrade's case `grow` has its third dip 40 s later, and moves its homes 4 s before that | nobody yet | The demands are the same. On four crowded cores 19,701 devices were enrolled after the dip, and rightly had no record. Its moves now always meet the dip |
-| `TestGivenUpSchedules/6` is marked as K65, for 440 W over 19 s | nobody yet | **Looser.** No share may rise while a shard relearns, so a home that withdraws is not replaced. The schedule met that once its course changed. [The cure](../new-seeds.md#replacing-homes-while-a-shard-relearns) contradicts line 103 of the promise check, and has been played on only two schedules |
+| The guide to sharing a battery waits for -1,700 W, and not for about -1,925 | a maintainer who did not write it, and a second reader | Stricter, and needed. The old figure held only for 2 or 3 s after the agent restarted. The new one lasts, and follows from the manual: 5,000 W less 110% of 3,000. It is demanded exactly, of the bound as well as the draw |
+| The upgrade's case `grow` has its third dip 40 s later, and moves its homes 4 s before that | a second reader | The demands are the same, but **its timing was eased after a failure.** That was needed: on four crowded cores 19,701 devices were enrolled after the dip, and rightly had no record. Enrolling now has about 65 s in place of 25, so it could become much slower unnoticed. The moves meet the dip only if enrolling and the split end in time, and nothing checks that they did |
+| `TestGivenUpSchedules/6` is marked as K65, for 440 W over 19 s | a second reader | **Looser.** A schedule that had to pass may now fall 440 W further short than the checker allows. No share may rise while a shard relearns, so a home that withdraws is not replaced. The schedule met that once its course changed. [The cure](../new-seeds.md#replacing-homes-while-a-shard-relearns) contradicts line 103 of the promise check, and has been played on only two schedules. It contradicts none of the ten promises, so the mark was a choice, and not forced. The mark is narrow: it covers one region, those seconds and those watts, and it must show. But the schedule was not kept as a file, so CI plays it under order 1 alone |
+| 2c824fea keeps `TestSlowMachineSchedules/3`, with no mark | a second reader | Stricter, since CI now plays it under orders 2 and 3 too. No run under those is recorded |
+| 19d908ba and 5f9e90f6 each add a test of their fix | a second reader | Stricter. The three tests that found N2200, N2210 and V2220 are unchanged |
+| 3e1fd335 and 04f8c613 renew format 4's files | a second reader | As strict from now on. Each follows a change to the planner's rules, and format 4 is unreleased. The released formats' files are untouched |
+
+The second reader also read the three late fixes, and found nothing in them that could break a promise.
+
+| fix | why it is safe | what it leaves |
+|---|---|---|
+| 19d908ba: a gateway tells homes to avoid nodes that have moved | The list is advice for the first four resends. It still names two nodes at most, and never the home gateway | Moved nodes can push a dead one off the list. A node is named even if only its API has moved, or the home has its place from another gateway's signpost. Each costs only resends |
+| 5f9e90f6: a seat that abstains says that it is not electable | Neither the census nor a vote reads that flag. The seat surveys afresh in each round, and stands again if the others cannot do without it. The campaign of last resort ignores the flag | Its test does not play two seats that abstain at once |
+| 8c0231f3: no turn spends the surplus of a shard of loads alone | It only keeps a share that the home already has, while the plans are within the high mark. The cut that an overfull shard owes is decided first, and the ceiling is applied afterwards | It also applies where there are batteries, but none offers anything. It has no test of its own, and its cost in even duty was not measured |
