@@ -36,6 +36,7 @@ func (s *Server) whileLeading(ctx context.Context, every time.Duration, step fun
 // leadConfig advances the fleet config once, or twice while regions swap products. A swap takes some 35 steps, each of
 // which waits for the last, and all must fit in one lease.
 func (s *Server) leadConfig(ctx context.Context) error {
+	s.tendContinuous(ctx)
 	half := time.Now().Add(leaderInterval / 2)
 	err := s.advanceConfig(ctx)
 	if config := s.committed(); err != nil || config == nil || !config.Rollout.Swapping() || !clock.Sleep(ctx, time.Until(half)) {
@@ -74,6 +75,17 @@ func (s *Server) advanceConfig(ctx context.Context) error {
 	}
 	_, err := s.propose(c)
 	return err
+}
+
+// tendContinuous starts the work of a continuous product once the envelope names one, so that other fleets never wake for it.
+func (s *Server) tendContinuous(ctx context.Context) {
+	if config := s.committed(); config == nil || config.Widest().Continuous == 0 {
+		return
+	}
+	s.continuous.Do(func() {
+		s.done.Go(func() { s.whileLeading(ctx, lendingInterval, s.lendRoom) })
+		s.done.Go(func() { s.whileLeading(ctx, shelvingInterval, s.fileAlmanac) })
+	})
 }
 
 // lendRoom moves the room of the continuous product between shards, if their summaries or its sales call for that.
