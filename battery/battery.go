@@ -135,7 +135,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	if o.Draw = following; o.Gives != [len(sides)]unit.Watts{} {
 		o.Draw = limits.cut(o.Baseline - o.Gives[plan.Low] + o.Gives[plan.High])
 	}
-	m.line.noteRest(o.Resting() - o.Gives[plan.Low] + o.Gives[plan.High])
+	m.noteCommand(now, in, &last, &o)
 	moved := o.Draw - steady
 	if !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
 		m.movedAt = now
@@ -143,8 +143,10 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	if moved != 0 {
 		m.changedAt = now
 	}
+	line, _ := m.lineDrawn(in)
+	o.Following = m.line.trail.place(in.Read, in.Draw-m.offset).line != o.Line
 	for _, side := range sides {
-		m.lags[side].follow(now, side, in, &last, &o)
+		m.lags[side].follow(now, side, in, line, &last, &o)
 		o.Following = o.Following || m.lags[side].open
 		o.Readying[side] = towards(side, m.wish) < min(towards(side, in.Wish), limits.towards(side), 0) && towards(side, m.wish) <= o.Bounds.towards(side)
 	}

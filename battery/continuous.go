@@ -109,8 +109,9 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 	if !o.Commanded || unitSlice.Endurance == 0 {
 		return device.ContinuousReading{Draw: in.Draw, Baseline: in.Draw}
 	}
+	_, line := m.lineDrawn(in)
 	r := device.ContinuousReading{
-		Draw: in.Draw - m.line.offset, Baseline: m.line.baseline(in.Draw - m.line.offset - o.Line),
+		Draw: in.Draw - m.line.offset, Baseline: in.Draw - m.line.offset - line,
 		Offer: in.lentBesideEvents(), Reach: in.Holdings[plan.Low].Lent,
 	}
 	if m.lineDrill.on { // the operators judge the line and its restoring as one

@@ -5,7 +5,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A lag is a step of the baseline against one side, which the battery has yet to follow. Until it has, its draw lies on that
+// A lag is a step of the resting baseline against one side, which the battery has yet to follow. Until it has, its draw lies on that
 // side of the baseline, just as in a response. If a dip came then, that would count as delivered (promise 10).
 // Its watts are towards that side.
 type lag struct {
@@ -23,9 +23,9 @@ type lag struct {
 	pace   float64
 }
 
-// follow takes each order that is commanded, and the one before it.
-func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, last, o *Order) {
-	read, was, is := towards(side, in.Draw-o.Offset), towards(side, last.Baseline), towards(side, o.Baseline)
+// follow takes each order that is commanded, and the one before it. line is the part of the reading that follows a continuous plan.
+func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, line unit.Watts, last, o *Order) {
+	read, was, is := towards(side, in.Draw-o.Offset-line), towards(side, last.Resting()), towards(side, o.Resting())
 	if !last.Commanded {
 		was = read
 	}

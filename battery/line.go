@@ -25,14 +25,15 @@ type line struct {
 	// wanted is the draw that this comes to, after fading. draw is what the limits left of it.
 	wanted, draw unit.Watts
 	// spans have the least and the most of draw in the followTime that began at since, and in the one before.
-	// rests have the same of all else in the command.
-	spans, rests [2]Bounds
-	rest         unit.Watts
-	since        unit.Instant
+	spans [2]Bounds
+	since unit.Instant
+	trail trail
 	// offset is the battery's, as it was when the line last asked for next to nothing. At any other time,
 	// a shortfall in following the line would pass for an offset.
 	offset unit.Watts
-	stalls [len(sides)]stall
+	// inOffset is the draw whose error of gain is in the offset for dips: the last that stood nearly still.
+	inOffset unit.Watts
+	stalls   [len(sides)]stall
 }
 
 // A stall is how far the battery was last seen to go one way, when it stopped short of its command. The line soon asks for
@@ -87,21 +88,9 @@ func (l *line) note(now unit.Instant, draw unit.Watts, last *Order) unit.Watts {
 	steady := last.Draw - l.draw + draw
 	if now.Sub(l.since) >= followTime {
 		l.spans, l.since = [2]Bounds{{l.draw, l.draw}, l.spans[0]}, now
-		l.rests = [2]Bounds{{l.rest, l.rest}, l.rests[0]}
 	}
 	l.draw, l.spans[0] = draw, Bounds{min(l.spans[0].Least, draw), max(l.spans[0].Most, draw)}
 	return steady
-}
-
-// noteRest takes what a new command would have been without the line.
-func (l *line) noteRest(rest unit.Watts) {
-	l.rest, l.rests[0] = rest, Bounds{min(l.rests[0].Least, rest), max(l.rests[0].Most, rest)}
-}
-
-// baseline returns what the battery would draw without the line. After a step of anything else it may be anywhere on its way,
-// and that distance is no part of what the line gave (promise 10).
-func (l *line) baseline(lessLine unit.Watts) unit.Watts {
-	return Bounds{min(l.rests[0].Least, l.rests[1].Least), max(l.rests[0].Most, l.rests[1].Most)}.cut(lessLine)
 }
 
 // recently returns the commands that the battery may still be obeying, if only the line has moved them.
@@ -111,7 +100,11 @@ func (l *line) recently(command unit.Watts) Bounds {
 }
 
 func (l *line) noteOffset(offset, share unit.Watts) {
-	if b := l.recently(l.draw); max(-b.Least, b.Most) <= share.Percent(linePercent) {
+	b := l.recently(l.draw)
+	if max(-b.Least, b.Most) <= share.Percent(linePercent) {
 		l.offset = offset
+	}
+	if b.Most-b.Least <= share.Percent(linePercent) {
+		l.inOffset = l.draw
 	}
 }

@@ -23,8 +23,10 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 		stays = resting
 	}
 	draw := towards(side, in.Draw-o.Offset) + o.Gives[opposite(side)]
+	line, _ := m.lineDrawn(in)
+	behind := m.lags[side].behind(resting) + towards(side, line-o.Line)
 	e := device.Equipment{
-		Commanded: true, Baseline: -baseline, Yields: baseline - stays, Draw: m.lags[side].behind(baseline) - draw, Least: -most, Withheld: max(rating-h.Lent, 0), KnowsLonger: true,
+		Commanded: true, Baseline: -baseline, Yields: baseline - stays, Draw: behind - draw, Least: -most, Withheld: max(rating-h.Lent, 0), KnowsLonger: true,
 		RunningOut: o.Fading[side] || way.Energy < energy(max(draw, 0), device.RunningOutHorizon),
 	}
 	e.Restoring = m.restoredBy(side)

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -49,6 +51,30 @@ func TestAContinuousProduct(t *testing.T) {
 			t.Errorf("its tallies are %+v, want 12.5 kJ upwards", h.now().tallies)
 		}
 	})
+	for side, hz := range map[plan.Side]unit.Millihertz{plan.Low: dip, plan.High: 50_600} {
+		inBubble(t, fmt.Sprintf("takes nothing from a report of the %v side when its share moves", side), func(t *testing.T) {
+			h := newSharedHome(t, 55)
+			h.down, h.line, h.limits.Continuous = newHome(t), 100, true
+			h.start().wish(0, time.Hour)
+			h.pass(2 * time.Minute)
+			h.grid(hz, 2*time.Second)
+			for _, line := range []unit.Watts{900, 100, 900} {
+				h.set(func(f *facts) { f.line = line })
+				h.pass(time.Minute)
+				h.wantNear(side.Draw(-line-share), "with its new share")
+			}
+			h.grid(50_000, time.Minute)
+			r := [...]*home{h.home, h.down}[side].now().reports
+			if len(r) != 1 {
+				t.Fatalf("it reported %+v", r)
+			}
+			for _, p := range r[0].Power {
+				if p.After > 2*time.Second && p.After < 3*time.Minute && max(p.Watts-share, share-p.Watts) > share/50 {
+					t.Errorf("it reported %d W after %v, and gave %d W", p.Watts, p.After, share)
+				}
+			}
+		})
+	}
 	inBubble(t, "needs the owner's word, and ends with it", func(t *testing.T) {
 		h := regulatingHome(t, false)
 		h.grid(49_950, time.Second)

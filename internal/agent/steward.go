@@ -78,7 +78,7 @@ func (a *agent) share(now unit.Instant) (e device.Equipment) {
 	a.continuous, a.reserved = s.manager.Continuous(&s.in), s.in.Holdings[plan.Low].Continuous.Reserved
 	if a.order.Commanded {
 		in := s.in
-		in.Draw = a.trueDraw()
+		in.Draw, in.Read = a.trueDraw(), a.answered
 		e = s.manager.Equipment(a.side(), a.credential.Rating, &in)
 	}
 	return e

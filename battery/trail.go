@@ -1,0 +1,108 @@
+package battery
+
+import (
+	"slices"
+
+	"prearm/protocol/unit"
+)
+
+// mostCommands bounds a trail. It is over twice what a sensor's readings cause in followTime.
+const mostCommands = 128
+
+// A trail has the commands that a battery may still be obeying, oldest first. One meter reads the line and an event's response
+// as one, so only the battery's place on its trail tells how much is whose (promise 10). It is empty while there is no line.
+type trail []command
+
+// A command is a draw, with its parts that follow the line and answer an event.
+type command struct {
+	at                unit.Instant
+	draw, line, event unit.Watts
+}
+
+// add takes a new command. One that changes only the parts is obeyed as soon as the last is.
+func (t *trail) add(c command) {
+	if n := len(*t); n > 0 && (*t)[n-1].draw == c.draw {
+		(*t)[n-1].line, (*t)[n-1].event = c.line, c.event
+		return
+	}
+	if len(*t) == mostCommands {
+		*t = slices.Delete(*t, 1, 2)
+	}
+	*t = append(*t, c)
+}
+
+// pass drops the commands that a reading shows to be past, and those that the battery has had its time to leave.
+func (t *trail) pass(read unit.Instant, draw unit.Watts) {
+	for len(*t) > 1 && read.Sub((*t)[1].at) >= followTime {
+		*t = slices.Delete(*t, 0, 1)
+	}
+	from, _ := t.between(read, draw)
+	*t = slices.Delete(*t, 0, from)
+}
+
+// between returns the command that is nearest to a reading, and its neighbour if the reading is on the way between them, in their order.
+func (t trail) between(read unit.Instant, draw unit.Watts) (from, to int) {
+	for len(t) > 1 && t[len(t)-1].at > read {
+		t = t[:len(t)-1]
+	}
+	var near int
+	for i, c := range t {
+		if abs(c.draw-draw) < abs(t[near].draw-draw) {
+			near = i
+		}
+	}
+	for _, i := range [...]int{near - 1, near + 1} {
+		if i >= 0 && i < len(t) && draw != t[near].draw && (draw < t[near].draw) == (t[i].draw < t[near].draw) {
+			return min(i, near), max(i, near)
+		}
+	}
+	return near, near
+}
+
+// place returns the command that a battery is obeying. That of one which ramps may be a blend of two.
+func (t trail) place(read unit.Instant, draw unit.Watts) command {
+	if len(t) == 0 {
+		return command{draw: draw}
+	}
+	from, to := t.between(read, draw)
+	a, b := t[from], t[to]
+	if a.draw == b.draw {
+		return a
+	}
+	blend := func(x, y unit.Watts) unit.Watts { return x + (y-x)*(draw-a.draw)/(b.draw-a.draw) }
+	return command{draw: draw, line: blend(a.line, b.line), event: blend(a.event, b.event)}
+}
+
+func (t trail) hasLine() bool {
+	return slices.ContainsFunc(t, func(c command) bool { return c.line != 0 })
+}
+
+func abs(w unit.Watts) unit.Watts { return max(w, -w) }
+
+// noteCommand puts a new order on the trail.
+func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
+	t := &m.line.trail
+	t.pass(in.Read, in.Draw-m.offset)
+	if o.Line == 0 && in.continuous().Watts == 0 && !t.hasLine() {
+		*t = nil
+		return
+	}
+	if len(*t) == 0 {
+		t.add(command{at: in.Read, draw: in.Draw - m.offset, event: m.followed(last.Draw) - last.Baseline})
+	}
+	t.add(command{now, m.followed(o.Draw), o.Line, m.followed(o.Draw) - o.Baseline})
+}
+
+// lineDrawn returns how much of a reading is the line's, as an event's report counts it, and as the line's own log does.
+//
+// What the battery misses its command by is taken for an error of gain. So the line and the response share it by how far each has
+// moved since the offset was taken. The log also has what that offset hides.
+func (m *Manager) lineDrawn(in *Input) (beside, logged unit.Watts) {
+	if len(m.line.trail) == 0 {
+		return 0, 0
+	}
+	c := m.line.trail.place(in.Read, in.Draw-m.offset)
+	missed, moved := in.Draw-m.offset-c.draw, abs(c.line-m.line.inOffset)
+	whole := max(moved+abs(c.event), 1)
+	return c.line + missed*moved/whole, c.line + missed - missed*abs(c.event)/whole + m.offset - m.line.offset
+}
