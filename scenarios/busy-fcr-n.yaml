@@ -4,7 +4,7 @@ name: busy-fcr-n
 seed: 61
 duration: 180s
 cluster: {nodes: 7, zones: 3, zone_rtt: 30ms}
-contract: {product: nordic-fcr-d-up, lease: 120s}
+contract: {product: droop, lease: 120s, sustain: 15m}
 regions:
   - {name: r001, devices: 233900, mw: 70.17}
   - {name: r002, devices: 109000, mw: 32.7}
