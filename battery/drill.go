@@ -76,7 +76,8 @@ func (m *Manager) runLineDrill(now unit.Instant, in *Input, normal bool) bool {
 	d, c := &m.lineDrill, in.continuous()
 	if on := c.Drill != 0; on != d.on {
 		*d, m.faders[plan.Low][Continuous], m.faders[plan.High][Continuous] = lineDrill{on: on, at: now}, fader{}, fader{}
-		m.line.taken = 0 // so that the other line is followed at once
+		m.restorers = [len(sides)]restorer{} // one that went on for the other store would cancel the opposite side's
+		m.line.taken = 0                     // so that the other line is followed at once
 	}
 	if d.on && now.Sub(d.at) >= linePeriod {
 		d.given, d.at = d.given-energy(d.line+d.restoring, now.Sub(d.at)), now
