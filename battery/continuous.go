@@ -95,7 +95,8 @@ func (in *Input) leftForEvent(side plan.Side, stays unit.Watts) unit.Joules {
 	}
 	held, other := in.slices(side)[Event], in.slices(back)[Event]
 	store := way.Energy + in.Room[back].Energy - 2*energy(beside.Watts, beside.Endurance) - energy(other.Watts, other.Endurance)
-	beneath := energy(held.Watts, held.Endurance) + energy(max(stays, 0), held.sustain()) + in.Cushion/2
+	// Half a watt is for rounding. With any more on offer, each grant would take a little more of the line's charge.
+	beneath := energy(held.Watts, held.Endurance) + energy(max(stays, 0), held.sustain()) + energy(1, held.Endurance)/2
 	return min(store+energy(max(stays, 0), held.sustain()), max(way.Energy-energy(beside.Watts, beside.RestoreBelow), min(way.Energy, beneath)))
 }
 

@@ -108,6 +108,14 @@ func TestALongDeviationIsRestoredThenFadedAndLeavesFCRDItsEnergy(t *testing.T) {
 	h.want("the least offer of FCR-N", least, 0, 1500)
 }
 
+// The line has under 30 minutes, so there is no more to sell. The share for events once grew by the cushion at each check-in.
+func TestAShareForEventsCannotGrowIntoTheLinesCharge(t *testing.T) {
+	h := regulating(t, 6000, 1200, 600, 0)
+	h.stored, h.sides[plan.Low].wants = reserve+(250+400)*wattHour, rating
+	h.run(2*time.Minute, plan.Nominal)
+	h.wantShares("of a fleet that wants more", 1200, 600, 0)
+}
+
 func TestAnEmptyOrFullBatteryGetsReadyForTheLine(t *testing.T) {
 	for _, storedWh := range []float64{2000, 10_000} {
 		h := newHome(t, storedWh, rating, 0)
@@ -153,6 +161,25 @@ func TestAnUncommandedBatteryOffersNoLine(t *testing.T) {
 	var m battery.Manager
 	if o, r := m.Step(0, &in), m.Continuous(&in); o.Commanded || r.Offer != 0 || r.Reach != 0 || r.Baseline != r.Draw {
 		t.Errorf("its order is %+v, and its plan is told %+v", o, r)
+	}
+}
+
+// Its true store is being restored when the drill begins. That must not go on against the drill's own restoring.
+func TestADrillForgetsThatTheTrueStoreWasBeingRestored(t *testing.T) {
+	for _, side := range []plan.Side{plan.Low, plan.High} {
+		h := regulating(t, 6000, 1000, 0, 0)
+		h.stored = reserve + 400*wattHour
+		h.run(time.Minute, plan.Nominal)
+		h.want("its restoring beforehand", h.order.Restoring, 50, 100)
+		h.stored = reserve + 800*wattHour // which is not yet enough to stop
+		test := warrant.Test{Start: unit.UTC(1e12).Add(130 * time.Second), Shards: []checkin.ShardID{0}, MostWatts: rating, LeastStore: true, Continuous: true}
+		for i, minutes := range []time.Duration{0, 2, 2, 20} {
+			test.Signal.Points = append(test.Signal.Points, warrant.Point{At: minutes * time.Minute, Frequency: side.Frequency([...]unit.Millihertz{50_000, 49_910}[i/2])})
+		}
+		h.sides[plan.Low].test = test.Sign(authority)
+		h.run(10*time.Minute, plan.Nominal)
+		r := h.manager.Continuous(&h.in)
+		h.want("what it gives", side.Draw(r.Baseline-r.Draw), 555, 565)
 	}
 }
 

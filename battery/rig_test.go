@@ -31,9 +31,11 @@ type home struct {
 	now    unit.Instant
 	hz     unit.Millihertz
 	stored float64
-	draw   unit.Watts
-	takes  unit.Watts // the most that it will charge by
-	gain   int        // the percentage of its command that it draws
+	// full is what it holds at most.
+	full  float64
+	draw  unit.Watts
+	takes unit.Watts // the most that it will charge by
+	gain  int        // the percentage of its command that it draws
 	// onTheirWay are the commands that it has yet to obey, if it takes more than a tick.
 	onTheirWay []unit.Watts
 	in         battery.Input
@@ -53,10 +55,23 @@ type fleet struct {
 	line   unit.Watts
 	stated checkin.ContinuousState
 	cut    bool
+	// delay is how long its replies take.
+	delay time.Duration
+	// confirms says that it has each change acknowledged at once.
+	confirms bool
+	replies  []delayedReply
+	// counts and countsLine are the shares that it counts on: what the device last said that it holds, as far as it offered that.
+	counts, countsLine unit.Watts
+}
+
+type delayedReply struct {
+	*checkin.Reply
+	gateway int
+	arrives unit.Instant
 }
 
 func newHome(t *testing.T, storedWh float64, lentUp, lentDown unit.Watts) *home {
-	h := &home{t: t, hz: plan.Nominal, stored: storedWh * wattHour, takes: rating, gain: 100}
+	h := &home{t: t, hz: plan.Nominal, stored: storedWh * wattHour, full: capacity, takes: rating, gain: 100}
 	h.in = battery.Input{Wishes: true, Rating: rating, Cushion: capacity / 100}
 	for side, lent := range []unit.Watts{lentUp, lentDown} {
 		envelope := plan.Envelope{Side: plan.Side(side), Trigger: contract.FCRDUp.Rules.Reach(), Lease: time.Hour, Hold: time.Hour, Jump: plan.UsualJump}
@@ -76,7 +91,7 @@ func (h *home) run(d time.Duration, hz unit.Millihertz) {
 		h.now, h.draw, h.onTheirWay = h.now.Add(tick), min(commands[0].Percent(h.gain), h.takes), commands[1:]
 		h.in.Draw, h.in.Read, h.in.Frequency = h.draw, h.now, hz
 		h.in.Room[plan.Low] = battery.Way{Watts: rating, Energy: unit.Joules(h.stored - reserve)}
-		h.in.Room[plan.High] = battery.Way{Watts: rating, Energy: unit.Joules(capacity - h.stored)}
+		h.in.Room[plan.High] = battery.Way{Watts: rating, Energy: unit.Joules(h.full - h.stored)}
 		h.step()
 		for i := range h.sides {
 			f, side := &h.sides[i], plan.Side(i)
@@ -105,6 +120,7 @@ func (f *fleet) checkIn(now unit.Instant) {
 	if _, mark, changed := f.Unsynced(); changed {
 		f.Synced(now, mark)
 	}
+	f.deliver(now)
 	var q checkin.Request
 	send, gateway := f.Tick(now, &q)
 	if send != device.SendNew || f.cut {
@@ -121,14 +137,24 @@ func (f *fleet) checkIn(now unit.Instant) {
 			reply.Plan.Curve = plan.Curve{Shape: plan.Line, Rules: contract.FCRDUp.Rules}.WithWatts(min(q.Offer, f.wants))
 		}
 	}
-	if q.Continuous.Product != 0 {
-		f.stated = q.Continuous
+	if f.counts = min(q.Curve.Watts, q.Offer); q.Continuous.Product != 0 {
+		f.stated, f.countsLine = q.Continuous, min(q.Continuous.Watts, q.Continuous.Offer)
 	}
 	if q.Continuous.Product != 0 && !q.AckOnly {
 		room := min(f.line, q.Continuous.Reach)
 		reply.Continuous.Continuous = plan.Continuous{Product: plan.FCRN, Watts: min(room, q.Continuous.Offer), Room: room, Coming: room, Lease: 2 * time.Minute}
 	}
-	f.Receive(now, gateway, reply)
+	if f.confirms && !q.AckOnly {
+		reply.Confirm, reply.Continuous.Confirm = reply.Plan.Curve != q.Curve, reply.Continuous.Watts != q.Continuous.Watts
+	}
+	f.replies = append(f.replies, delayedReply{reply, gateway, now.Add(f.delay)})
+	f.deliver(now)
+}
+
+func (f *fleet) deliver(now unit.Instant) {
+	for ; len(f.replies) > 0 && f.replies[0].arrives <= now; f.replies = f.replies[1:] {
+		f.Receive(now, f.replies[0].gateway, f.replies[0].Reply)
+	}
 }
 
 func (h *home) share(side plan.Side) unit.Watts {
