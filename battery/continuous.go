@@ -88,8 +88,8 @@ func (in *Input) lentBesideEvents() unit.Watts {
 
 // leftForEvent returns the energy that a side may offer for events, with that of the baseline that stays. The store must have room for the whole of a continuous
 // slice. The charge need only cover its least, and not even that for what is held already, which lies beneath it.
-func (in *Input) leftForEvent(side plan.Side, stays unit.Watts) unit.Joules {
-	way, back, beside := in.Room[side], opposite(side), in.reserved()
+func (in *Input) leftForEvent(side plan.Side, stays unit.Watts, beside Slice) unit.Joules {
+	way, back := in.Room[side], opposite(side)
 	if beside.Watts == 0 {
 		return way.Energy
 	}
@@ -118,7 +118,7 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 	if m.lineDrill.on { // the operators judge the line and its restoring as one
 		r.Baseline -= o.Restoring
 	}
-	withKept := func(w unit.Watts) unit.Watts { return (w + 1) * 100 / unit.Watts(100+unitSlice.KeptPercent) }
+	withKept := func(w unit.Watts) unit.Watts { return (w*100 + 99) / unit.Watts(100+unitSlice.KeptPercent) }
 	store := in.Room[plan.Low].Energy + in.Room[plan.High].Energy - 2*in.Cushion
 	r.Reach = min(r.Reach, power(store/2, unitSlice.Endurance))
 	for _, side := range sides {

@@ -70,10 +70,26 @@ func TestAWishAndTheOffersForEventsLeaveTheLineItsRoom(t *testing.T) {
 	h.wantShares("alone", 0, rating, 0)
 	h.sides[plan.Low].line = 1000
 	h.run(time.Minute, plan.Nominal)
+	h.wantShares("until the share for dips has gone to others", 0, rating, 0)
+	h.sides[plan.Low].wants = 2000
+	h.run(time.Minute, plan.Nominal)
+	h.sides[plan.Low].wants = rating
+	h.run(time.Minute, plan.Nominal)
 	h.wantShares("once FCR-N is sold too", 1000, rating-1340, 0)
 	h.wantDraw("at rest", 0)
 	h.want("its reach for dips", h.manager.Equipment(plan.Low, rating, &h.in).Reach[0], rating-1340, rating-1340)
 	h.want("its reach for FCR-N", h.sides[plan.Low].stated.Reach, 3700, 3740)
+}
+
+// The 200 W that are left hold 149 W of FCR-N, with the power that restores its charge.
+func TestRoomForTheLineTakesNothingFromAShareThatIsHeld(t *testing.T) {
+	h := regulating(t, 6000, 0, 4800, 0)
+	h.sides[plan.Low].line = 3000
+	for range 60 {
+		h.run(time.Second, plan.Nominal)
+		h.want("the share for dips", h.share(plan.Low), 4800, 4800)
+	}
+	h.want("the share of FCR-N", h.sides[plan.Low].Continuous(h.now).Watts, 140, 150)
 }
 
 // Promise 7.

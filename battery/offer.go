@@ -33,9 +33,16 @@ func (m *Manager) Equipment(side plan.Side, rating unit.Watts, in *Input) device
 	if in.reserved().Watts > 0 { // a fallback too must leave the line its part of what is lent (promise 7)
 		e.Least = -min(most, resting+h.Lent)
 	}
-	watts, left := in.sellable(side, most-max(stays, 0)), in.leftForEvent(side, stays)
+	beside := func(s Slice, sustain time.Duration) unit.Watts {
+		left := in.leftForEvent(side, stays, s) - energy(max(stays, 0), sustain)
+		return min(in.sellable(side, most-max(stays, 0), s), power(left, sustain+terms.FadeBelow))
+	}
+	room, followed := in.reserved(), in.slices(side)[Continuous]
 	lasting := func(sustain time.Duration) unit.Watts {
-		offer := min(watts, power(left-energy(max(stays, 0), sustain), sustain+terms.FadeBelow))
+		offer := beside(room, sustain)
+		if room.Watts > followed.Watts && offer < h.Event.Watts { // room that is only kept takes nothing from a share that is held
+			offer = min(beside(followed, sustain), h.Event.Watts)
+		}
 		if o.Fading[side] {
 			offer = 0
 		}
@@ -71,13 +78,12 @@ func (in *Input) reach(side plan.Side, sustain time.Duration) unit.Watts {
 	}
 	fetched := energy(back.Watts+back.ExtraWatts, plan.Notice(sustain)-readyLead-readyRamp)
 	left := min(store, fetched) - in.Cushion
-	return max(min(in.sellable(side, way.Watts), power(left, TermsOf(plan.Curve{}, sustain).Endurance)), 0)
+	return max(min(in.sellable(side, way.Watts, beside), power(left, TermsOf(plan.Curve{}, sustain).Endurance)), 0)
 }
 
-// sellable returns how much of some free power can be sold for events, beside the room that is kept for a continuous plan. A battery that lends both ways
+// sellable returns how much of some free power can be sold for events, beside a continuous slice. A battery that lends both ways
 // leaves each side the power that the other restores its charge by.
-func (in *Input) sellable(side plan.Side, free unit.Watts) unit.Watts {
-	beside := in.reserved()
+func (in *Input) sellable(side plan.Side, free unit.Watts, beside Slice) unit.Watts {
 	firm := in.Room[side].Watts - beside.Watts - beside.Watts.Percent(beside.KeptPercent)
 	if other := &in.Holdings[opposite(side)]; other.Lent > 0 {
 		firm = firm * 100 / unit.Watts(100+other.Event.KeptPercent)

@@ -72,6 +72,8 @@ type street struct {
 	assignment directive.Assignment
 	holder     standby.Holder
 	learning   bool
+	// forDips is sold for dips. The homes offer dearest watts for that, for each watt of their reach that is no room.
+	forDips unit.Watts
 	// forgotten says that homes may hold plans which the ledger has not seen.
 	forgotten   bool
 	batteries   []battery
@@ -102,13 +104,20 @@ func (s *street) sell(watts unit.Watts) {
 	terms.Account.Merge(s.account)
 	group := []room.Region{{Sold: watts, Holders: []room.Holder{{Account: terms.Account, Can: watts}}}}
 	room.Move(group)
-	terms.Account, terms.Room, terms.Coming = group[0].Holders[0].Account, watts, watts
+	terms.Account, terms.Own, terms.Room, terms.Coming = group[0].Holders[0].Account, watts, watts, watts
 	s.assignment.Continuous = &terms
 }
 
 func (s *street) inForce() (sum unit.Watts) {
 	for i := range s.batteries {
 		sum += s.batteries[i].inForce(s.now)
+	}
+	return sum
+}
+
+func (s *street) offeredForDips() (sum unit.Watts) {
+	for i := range s.batteries {
+		sum += dearest * (s.batteries[i].reach - s.batteries[i].plan.Reserved())
 	}
 	return sum
 }
@@ -122,7 +131,7 @@ func (s *street) send(m message) {
 func (s *street) step() {
 	s.now, s.clock.Fast, s.clock.Slow = s.now.Add(beat), s.clock.Fast.Add(beat+plan.Drift(beat)), s.clock.Slow.Add(beat-plan.Drift(beat))
 	s.Advance(&s.clock, &s.assignment)
-	s.Begin(Setting{Assignment: &s.assignment, Members: len(s.batteries), Learning: s.learning, Holder: &s.holder})
+	s.Begin(Setting{Assignment: &s.assignment, Members: len(s.batteries), Learning: s.learning, Holder: &s.holder, ForDips: s.forDips, OfferedForDips: s.offeredForDips()})
 	arrived := slices.Clone(s.flying)
 	s.flying = slices.DeleteFunc(s.flying, func(m message) bool { return m.arrives <= s.now })
 	for _, m := range arrived {
@@ -220,6 +229,20 @@ func TestTheFirstHomesToBeHeardKeepNoMoreThanTheirPartsFromDips(t *testing.T) {
 		}
 	}
 	s.holds(200_000)
+}
+
+func TestSpareRoomGivesWayToASaleForDips(t *testing.T) {
+	const sale = 600 * unit.Kilowatt
+	s := newStreet(t, 1, 300).armedFor(sale)
+	s.forDips = s.offeredForDips() + dearest*sale.Percent(7)
+	if least := s.run(2 * round); least < sale.Percent(97) || s.offeredForDips() < s.forDips {
+		t.Errorf("homes offer %d W of the %d W for dips, and held at least %d W of FCR-N", s.offeredForDips(), s.forDips, least)
+	}
+	s.holds(sale)
+	s.forDips /= 4
+	if s.run(2 * round); s.offered < sale.Percent(107) {
+		t.Errorf("with plenty for dips, they keep room for only %d W", s.offered)
+	}
 }
 
 func TestBatteriesWithChargeTakeOverFromThoseWithout(t *testing.T) {

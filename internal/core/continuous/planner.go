@@ -7,6 +7,7 @@ import (
 	"prearm/internal/core/handover"
 	"prearm/internal/core/standby"
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -18,6 +19,8 @@ const (
 	stillPercent = 2
 	// sparePercent of what is wanted is the room that homes are asked to keep, so that some can take over from others.
 	sparePercent = 110
+	// dearest is about the most watts of an offer for dips that one watt of room costs: two hours of a store, against 25 minutes.
+	dearest = 5
 	// A home lacks charge if it offers under fullPercent of its room. After that has grown, it has clearing to take the power from its plan for dips.
 	fullPercent, clearing = 95, 10 * time.Second
 	// tallyPace is the mean time between two homes' turns to send their tallies.
@@ -31,6 +34,8 @@ type Setting struct {
 	Assignment *directive.Assignment
 	Time       unit.UTC
 	Members    int
+	// ForDips is what the shard is to arm for dips, and OfferedForDips what its homes offer for that.
+	ForDips, OfferedForDips unit.Watts
 	// Learning says that no share may rise, after a restore or an accepted loss.
 	Learning bool
 	// Holder has the shard's own lease, and Lapses are those of other shards' that the entry tells of.
@@ -101,7 +106,7 @@ func (l *Ledger) grant(h *home, q *checkin.Request, leaving bool) {
 			return
 		}
 	}
-	l.keepRoom(h, max(terms.Room, usable).Percent(sparePercent))
+	l.keepRoom(h, l.roomWanted(usable))
 	h.coming = max(h.room, steady(h.coming, portion(h.reach, terms.Coming.Percent(sparePercent), l.reach+h.reach), h.reach))
 	watts, fits := l.share(h, usable, leaving), max(perMille(usable, limitPerMille)-l.ceiling, 0)
 	if leaving {
@@ -148,6 +153,21 @@ func (l *Ledger) share(h *home, usable unit.Watts, leaving bool) unit.Watts {
 	return min(max(min(part, h.room), needed), h.offer)
 }
 
+// roomWanted returns the room that all homes are to keep. What is beyond the sale comes out of their offers for dips,
+// so it is only as much as leaves those about as much to spare.
+func (l *Ledger) roomWanted(usable unit.Watts) unit.Watts {
+	terms := l.setting.Assignment.Continuous
+	wanted := max(terms.Room, usable).Percent(sparePercent)
+	if l.setting.ForDips == 0 {
+		return wanted
+	}
+	return min(wanted, perMille(max(terms.Own, usable), limitPerMille)+l.surplusForDips()/dearest)
+}
+
+func (l *Ledger) surplusForDips() unit.Watts {
+	return max(l.setting.OfferedForDips-l.setting.ForDips.Percent(contract.CeilingPercent), 0)
+}
+
 // keepRoom sets the power that a home is to keep free, so that all offers come to what is wanted. Each keeps its part by reach.
 // Those that can fill their rooms also divide what the others lack.
 func (l *Ledger) keepRoom(h *home, wanted unit.Watts) {
@@ -155,7 +175,11 @@ func (l *Ledger) keepRoom(h *home, wanted unit.Watts) {
 	if h.lacks {
 		filled = min(filled, h.offer.Percent(sparePercent)) // any more would only be lost to dips
 	}
-	room := steady(h.room, max(filled, portion(h.reach, wanted, l.reach+h.reach)), h.reach)
+	due, most := max(filled, portion(h.reach, wanted, l.reach+h.reach)), h.reach
+	if l.setting.ForDips > 0 && l.surplusForDips() == 0 {
+		most = due
+	}
+	room := steady(h.room, due, most)
 	if room.Percent(fullPercent) > h.room {
 		h.clearedBy = l.after(clearing)
 	}

@@ -20,6 +20,8 @@ type Continuous struct {
 	// have the charge by From. Both include what it may have to cover for others.
 	Room, Coming unit.Watts
 	From         unit.UTC
+	// Own is Room without that cover.
+	Own unit.Watts
 }
 
 func (c *Continuous) equal(other *Continuous) bool {
@@ -28,12 +30,12 @@ func (c *Continuous) equal(other *Continuous) bool {
 
 func (c *Continuous) append(b []byte) []byte {
 	b = wire.Uint(c.Account.Append(wire.Uint(b, c.Product)), c.Series)
-	return wire.Uint(wire.Uint(wire.Uint(b, c.Room), c.Coming), c.From)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Room), c.Coming), c.From), c.Own)
 }
 
 func readContinuous(r *wire.Reader) *Continuous {
 	return &Continuous{
 		Product: plan.ContinuousProduct(r.UpTo(uint64(plan.LastContinuous))), Account: room.ReadAccount(r), Series: r.Uint(),
-		Room: unit.Watts(r.UpTo(1 << 56)), Coming: unit.Watts(r.UpTo(1 << 56)), From: unit.UTC(r.Uint()),
+		Room: unit.Watts(r.UpTo(1 << 56)), Coming: unit.Watts(r.UpTo(1 << 56)), From: unit.UTC(r.Uint()), Own: unit.Watts(r.UpTo(1 << 56)),
 	}
 }

@@ -235,13 +235,14 @@ func (c *Config) continuousFor(region topology.Region, id shard.ID, now Now) *di
 			d.From = sale.From
 		}
 	}
-	d.Room, d.Coming = c.partByReach(region, id, d.Room), c.partByReach(region, id, d.Coming)
+	withCover := c.percentWithCover(region)
+	d.Own = c.partByReach(region, id, d.Room)
+	d.Room, d.Coming = c.partByReach(region, id, d.Room.Percent(withCover)), c.partByReach(region, id, d.Coming.Percent(withCover))
 	return d
 }
 
-// partByReach returns a shard's part of its region's sale, with what it may have to cover.
+// partByReach returns a shard's part of its region's sale.
 func (c *Config) partByReach(region topology.Region, id shard.ID, sale unit.Watts) unit.Watts {
-	sale = sale.Percent(c.percentWithCover(region))
 	var all unit.Watts
 	for _, other := range region.Shards {
 		all += c.Rooms[other].Reach

@@ -5,6 +5,15 @@ import (
 	"prearm/internal/core/moves"
 )
 
+// beginContinuous tells the continuous planner how the shard stands, before an entry's check-ins.
+func (s *Shard) beginContinuous(e *Entry) {
+	setting := continuous.Setting{Assignment: &s.assignment, Time: s.log.Now, Members: s.roster.Served(), Learning: s.learning(), Holder: &s.holder, Lapses: e.Standby.Lapses}
+	if s.assignment.Continuous != nil {
+		setting.ForDips, setting.OfferedForDips = s.assignment.Share+s.borrowing(), s.ledger.Offered
+	}
+	s.continuous.Begin(setting)
+}
+
 // serveContinuous serves what a new request says of a home's continuous plan.
 func (s *Shard) serveContinuous(position int) {
 	c := &s.contacts[position]

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"prearm/internal/sim/chaos"
+	"prearm/internal/sim/host"
 	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 )
@@ -45,6 +46,22 @@ func TestContinuousSchedules(t *testing.T) {
 	})
 }
 
+// The batteries' stores are nearly sold out. Frequency leaves the normal band as the sale begins, so some cannot free their power, and the others are asked for more room.
+func TestFCRNTakesNothingFromAShareForDips(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	o := play(t, parsed(t, `
+name: fcr-n-beside-dips
+seed: 64
+duration: 5m
+contract: {product: nordic-fcr-d-up, lease: 120s, cover_percent: 0}
+regions: [{name: north, devices: 100, mw: 0.097}]
+fleet: {homes: measured, start: "16:01", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true, charge: 0.55}}
+continuous: {product: nordic-fcr-n, sales: [{at: 2m, for: 2m, mw: {north: 0.097}}]}
+frequency: {points: [[0s, 50], [110s, 50.09], [118s, 50.11], [140s, 50.11], [145s, 50.09], [250s, 50]]}`), crash)
+	o.demandTimelyRecovery(t)
+	o.demand(t, o.Regions[0].DeliverableMin >= 0.97 && o.Continuous.Held >= 0.999, "FCR-D fell to %.1f%%, and %v", 100*o.Regions[0].DeliverableMin, o.Continuous)
+}
+
 // Every node is lost in the sale's fourth minute, and the backup is from its first. Homes send their tallies again.
 func TestFCRNOutlastsARestore(t *testing.T) {
 	depth.SkipUnlessLong(t)
@@ -60,7 +77,7 @@ func TestFCRNOutlastsARestore(t *testing.T) {
 }
 
 // This is the week of TestManagedBatteriesKeepEveryPromiseThroughAMeasuredWeek, in pieces of four hours of which the last
-// two and a half are sold. About 107 of the 200 homes pass the probe, so each sells 1.8 kW of both products.
+// two and a half are sold. About half of the 200 homes pass the probe, and each of those sells 1.8 kW of both products.
 func TestFCRNIsFollowedThroughAMeasuredWeek(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	millihertz, prices := recordedColumn(t, "nordic-2025-03-03-week.csv", 0), recordedColumn(t, "se3-2025-03-03-prices.csv", 1)
@@ -78,7 +95,11 @@ fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev
 amendments: [{at: 90m, for: 3h, mw: {north: 0.19}}]
 continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.19}}]}`, hour, hour%24))
 			s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
-			play(t, s, crash).demandLine(t, 0.999, 0.03)
+			sold := 0.0018 * float64(host.ManagedAmong(s, 200))
+			s.Amendments[0].MW["north"], s.Continuous.Sales[0].MW["north"] = sold, sold
+			o := play(t, s, crash)
+			t.Logf("%.4f MW of each was sold, and FCR-D could deliver %.1f%% at the least, in %d events", sold, 100*o.Regions[0].DeliverableMin, o.Events)
+			o.demandLine(t, 0.999, 0.03)
 		})
 	}
 }
