@@ -28,6 +28,19 @@ func (m *lastMove) before(now, present int64) int64 {
 	return present
 }
 
+// A keeping is for how long such a battery has been at rest, under no limit of its owner's, and unable to give its share.
+type keeping struct{ short int64 }
+
+// cutWithin is how long the slowest inverter may take to follow a wish that a new share has cut.
+const cutWithin = 2500 * ms
+
+// breaks adds a time, and reports whether the battery has just become short for too long. What it is able to give is known to 1% of its rating.
+func (k *keeping) breaks(resting bool, share, able, rating, length, lag int64) bool {
+	before := k.short
+	k.short = (before + length) * count(resting && (able+rating/100)*100 < share*97)
+	return before <= cutWithin+lag && k.short > cutWithin+lag
+}
+
 // surelyAbnormal reports whether every sound sensor has read under 49.9 Hz for a second, and not yet for half an hour.
 func (w *world) surelyAbnormal(now int64) bool {
 	const edge, bias = 49.9, 0.01

@@ -32,6 +32,24 @@ func moveBaseline(by, leastAbove int64) func(forger) {
 	}
 }
 
+// takeShare has a commanded home's wish take its share for a time, which ends a second before the dip, under some limits of its owner's.
+func takeShare(length, limits int64) func(forger) {
+	return func(f forger) {
+		var end int64
+		f.run(func(r *runFile) { end = r.Zero + r.Frequency[1].At - second })
+		f.inResponse(func(own []record, _ int, _ int64) []record {
+			insert := func(at, watts, limits int64) {
+				own = slices.Insert(own, slices.IndexFunc(own, func(r record) bool { return r.at > at }),
+					record{kind: able, at: at, f: [7]int64{watts}}, record{kind: limited, at: at, f: [7]int64{limits}})
+			}
+			own = slices.DeleteFunc(own, func(r record) bool { return r.kind == able && end-length < r.at && r.at < end })
+			insert(end-length, 1000, limits)
+			insert(end, 2000, 0)
+			return own
+		})
+	}
+}
+
 // turnIntoRise gives the lanes, which are recorded in their fleet's mirror, to a fleet that answers rises.
 func turnIntoRise(f forger) {
 	f.run(func(r *runFile) {
@@ -50,7 +68,10 @@ func TestForgedManagedBatteries(t *testing.T) {
 		{"turned into a rise", "", turnIntoRise},
 		{"in which a baseline undoes the response", "baseline: device", func(f forger) { turnIntoRise(f); moveBaseline(1, -5000)(f) }},
 		{"a baseline rises in the response", "baseline: device", moveBaseline(1, -5000)},
-		{"or to an owner's limit", "", moveBaseline(500, 500)},
+		{"an owner's wish takes half of a share for 3 s", "shared: device", takeShare(3*second, 0)},
+		{"or only until an inverter can follow", "", takeShare(2*second, 0)},
+		{"or the owner's reserve does", "", takeShare(3*second, 1)},
+		{"a baseline rises to an owner's limit", "", moveBaseline(500, 500)},
 		{"the records are against another baseline than was commanded", "baseline:", func(f forger) {
 			f.notes(baselineField, func(w int64) int64 { return w + 100 })
 		}},

@@ -155,7 +155,9 @@ func (w *world) replayContinuous(records []record) {
 			if g.watts > rating || g.to-g.from > longestContinuous {
 				w.fail("envelope", "device %x at %.3f s took %d W of a continuous plan for %.0f s", id, seconds(r.at), g.watts, seconds(g.to-g.from))
 			}
-			newest, held = f[0], append(endedBy(held, r.at), lineLease{span{r.at, g.to}, g.watts, g.region})
+			if newest, held = f[0], endedBy(held, r.at); g.to > r.at { // one that comes after its own lease only ends the last
+				held = append(held, lineLease{span{r.at, g.to}, g.watts, g.region})
+			}
 		case off:
 			held, lastOff = endedBy(held, r.at), r.at
 		case tallied:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -17,6 +18,33 @@ func follower(kind byte, edit func(fields *[7]int64, last bool)) func(forger) {
 				}
 			}
 		})
+	}
+}
+
+// endLate has a follower that is on the line take a plan whose lease ended before it was asked for. It gives its power for some time longer, and then nothing.
+func endLate(goesOn int64) func(forger) {
+	return func(f forger) {
+		follows := func(r record) bool { return r.kind == onLine && r.f[1] > 100 }
+		f.homes(func(devices [][]record) {
+			d := slices.IndexFunc(devices, func(own []record) bool { return slices.ContainsFunc(own, follows) })
+			own, version := devices[d], int64(1)<<60
+			i := slices.IndexFunc(own, follows)
+			at := own[i].at
+			rest := slices.DeleteFunc(slices.Clone(own[i+1:]), func(r record) bool { return r.kind == onLine || r.kind == takes })
+			own = append(own[:i+1], record{stated, at, [7]int64{version}}, record{granted, at, [7]int64{version, 1000, -3e6}}, record{takes, at, [7]int64{version, 1000}})
+			stop := slices.IndexFunc(rest, func(r record) bool { return r.at > at+goesOn })
+			devices[d] = append(own, slices.Insert(rest, stop, record{kind: onLine, at: at + goesOn})...)
+		})
+	}
+}
+
+// The home's energy is no longer that of its records, so only the lease is looked at.
+func TestAPlanThatComesTooLateEndsTheLastAndAllowsNothing(t *testing.T) {
+	for goesOn, breaks := range map[int64]bool{2 * second: false, 3 * second: true} {
+		said, _ := judgeForged(t, "testdata/continuous", endLate(goesOn))
+		if strings.Contains("\n"+said, "\nlease:") != breaks || strings.Contains(said, "unusable") {
+			t.Errorf("after %v s, want the lease to be broken: %v. The checker said:\n%s", seconds(goesOn), breaks, said)
+		}
 	}
 }
 

@@ -139,6 +139,7 @@ func (w *world) replay(records []record, host hostFile) {
 		answeredAt, dueBack                = int64(0), int64(never) // of its last response
 		letGoOf                            form
 		moved                              lastMove
+		keeps                              keeping
 		outlasting                         = make([]int64, len(w.Changes))
 	)
 	kind, driftPPM, handBack := records[0].f[2], records[0].f[5], w.restoreWithin()
@@ -241,6 +242,9 @@ func (w *world) replay(records []record, host hostFile) {
 					fail("manner", fmt.Sprintf("let go of a %v response that must last until %.3f s", open.curve.form(), seconds(open.kept.to)))
 				}
 			}
+			if resting := moved.given && limits == 0 && open == nil && asked == 0 && now < held.expires; keeps.breaks(resting, held.curve.watts(), canHold, rating, t-now, w.lag) {
+				fail("shared", fmt.Sprintf("holds a share of %d W, and its owner's wish has left it %d W", held.curve.watts(), canHold))
+			}
 			if asked > 0 && !overheld && t-second-w.lag > limitedSince {
 				overheld = true
 				fail("owner", "still asks for power a second after its owner's limit")
@@ -335,6 +339,8 @@ func (w *world) replay(records []record, host hostFile) {
 					servesAs := kind
 					if kind == car && onPlan && (delivered > 0 || g.asked < steadySince+w.Lease) {
 						servesAs = heater // its response has the room, so it can hand its share over only once it is back
+					} else if isSlow {
+						servesAs = slowBattery
 					}
 					if why := w.foreign(g, grantor, servesAs, !host.Notes); why != "" && (g.version > newest || grantor == region) {
 						fail("product", why)

@@ -472,7 +472,7 @@ func main() {
 	for _, watts := range w.sum[acknowledged][len(w.Regions)].v {
 		acknowledgedJ += float64(watts) * seconds(ms)
 	}
-	followed := w.endContinuous(calls)
+	followed := w.endContinuous(slices.Concat(calls, others))
 	verdict, err := json.Marshal(figures{
 		"continuous":     followed,
 		"acknowledged_j": math.Ceil(acknowledgedJ), "name": w.Name, "broken": w.broken, "devices": devices, "activations": len(w.acts), "act_ms": ranks(w.actTimes),

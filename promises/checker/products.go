@@ -78,6 +78,7 @@ type product struct {
 	Manner        string
 	Endurance     float64 `json:"endurance_s"`
 	BatteriesOnly bool    `json:"batteries_only"`
+	FullWithin    float64 `json:"full_within_s"`
 }
 
 func (p product) form() form {
@@ -137,11 +138,14 @@ func (w *world) mayHaveGranted(i int, g grant) bool {
 	return w.contracts[i].At <= g.expires && (i+1 == len(w.contracts) || w.contracts[i+1].At >= g.asked-w.Lease)
 }
 
-// The kinds of home.
-const battery, heater, car = 0, 1, 2
+// The kinds of home. The history gives a slow battery as a battery, with a record that says so.
+const battery, heater, car, slowBattery = 0, 1, 2, -1
 
 // admits reports whether a kind of home may serve a product (prearm's docs/reserve.md). No trial sells a line that is slow enough for cars.
 func (p product) admits(kind int64) bool {
+	if kind == slowBattery {
+		return p.FullWithin >= 3
+	}
 	f := p.form()
 	return kind == battery || !p.BatteriesOnly && (f.manner != timed || p.Endurance < 1800) && (f.manner != follows || kind != car)
 }
