@@ -45,9 +45,19 @@ func (j *judge) fullLinks() {
 	}
 }
 
-// slowNodes expects each node whose link was slowed to be named, with the alarm. It may be passed over for minutes afterwards.
+// slowNodes expects each node whose link or processor was slowed to be named for that, with the alarm. It may be passed over for minutes afterwards.
 func (j *judge) slowNodes() {
-	slowed := slices.DeleteFunc(slices.Clone(j.run.Faults), func(f fault) bool { return f.Do != "throttle" })
+	j.namedAsSlow(148, "throttle", "network")
+	j.namedAsSlow(154, "starve", "processor")
+	for _, f := range j.run.Faults {
+		if f.Do == "throttle" || f.Do == "starve" {
+			j.noLapses(155, func(at int64) bool { return f.From < at && at < f.Until+j.run.Lease })
+		}
+	}
+}
+
+func (j *judge) namedAsSlow(promise int, do, cause string) {
+	slowed := slices.DeleteFunc(slices.Clone(j.run.Faults), func(f fault) bool { return f.Do != do })
 	if len(slowed) == 0 {
 		return
 	}
@@ -59,14 +69,15 @@ func (j *judge) slowNodes() {
 				Slow string
 			}
 		}](c.Answer).Nodes {
-			if node := n.ID - 1; n.Slow == "network" { // the API counts nodes from 1
+			if node := n.ID - 1; n.Slow == cause { // the API counts nodes from 1
 				named[node] = true
-				j.check(148, j.struck(0, c.End, "throttle")[node], "a sound link is called slow", "node %d, in %s", node, j.name(c))
-				j.check(148, bytes.Contains(c.Answer, []byte(`"node_slow"`)), "a slow node raises no alarm", "node %d, in %s", node, j.name(c))
+				// The nodes share a machine, so any one's processor may truly be slow.
+				j.check(promise, do == "starve" || j.struck(0, c.End, do)[node], "a sound link is called slow", "node %d, in %s", node, j.name(c))
+				j.check(promise, bytes.Contains(c.Answer, []byte(`"node_slow"`)), "a slow node raises no alarm", "node %d, in %s", node, j.name(c))
 			}
 		}
 	}
 	for _, f := range slowed {
-		j.check(148, named[f.Nodes[0]], "a slow node is never named", "node %d, slowed at %.1f s", f.Nodes[0], j.at(f.From))
+		j.check(promise, named[f.Nodes[0]], "a slow node is never named", "node %d, slowed at %.1f s", f.Nodes[0], j.at(f.From))
 	}
 }

@@ -68,7 +68,7 @@ func playAll(prearm, seedText, out string, only []string) int {
 
 // A trial keeps real time. It uses two cores, and a virtual machine can lose a quarter of its own to other tenants.
 // It also flushes the disk 700 times a second, which more cores do not help (journal/promise-check/starved-trials.md).
-const coresPerTrial, mostAtOnce = 3, 9
+const coresPerTrial, mostAtOnce = 3, 10
 
 // atOnce returns how many trials to play together: as few as take no more rounds than the machine must.
 func atOnce(trials, cores int) int {

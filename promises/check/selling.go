@@ -180,17 +180,19 @@ func (j *judge) contracted(name string, share int64, c *Call) bool {
 }
 
 type result struct {
-	From   time.Time `json:"from"`
-	To     time.Time `json:"to"`
-	Region string    `json:"region"`
-	Share  int64     `json:"share_w"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
+	Region  string    `json:"region"`
+	Share   int64     `json:"share_w"`
+	Price   string    `json:"price,omitempty"`
+	Product string    `json:"product,omitempty"`
 }
 
 // auctionStory books two regions' results for one hour of a later year, and then another's. One file in three has a bad last row.
 func (s story) auctionStory() {
 	from := s.zero.UTC().AddDate(1, 6, 0).Truncate(time.Hour).Add(time.Duration(s.serial.Add(1)) * time.Hour)
 	row := func(region string) result {
-		return result{from, from.Add(30 * time.Minute), region, s.standing.Shares[region] + s.serial.Add(1)}
+		return result{From: from, To: from.Add(30 * time.Minute), Region: region, Share: s.standing.Shares[region] + s.serial.Add(1)}
 	}
 	book := func(rows ...result) request {
 		return change(http.MethodPost, object{"results": rows}, "contract/results")
@@ -210,6 +212,9 @@ func (j *judge) auctions() {
 	key := func(from time.Time, region string) string { return from.UTC().Format(time.RFC3339) + " " + region }
 	var files [][]result
 	for _, c := range j.each("POST contract/results") {
+		if c.Tag == pricing { // promise 150 judges those
+			continue
+		}
 		rows := decode[struct{ Results []result }](c.Body).Results
 		if files = append(files, rows); c.Tag == noEffect {
 			j.check(118, !c.ok(), "a file with a bad row was booked", "%s", j.name(c))

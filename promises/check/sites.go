@@ -56,16 +56,21 @@ func (j *judge) restartsInOutages() {
 			continue
 		}
 		j.count["restarts while two nodes were away"]++
-		from, to := f.Until, f.Until+settling
-		changed := slices.ContainsFunc(j.calls, func(c *Call) bool { return c.ok() && c.needsTurn() && from < c.Start && c.End < to })
-		j.check(119, changed, "no change was confirmed after a third node's restart", "%s of node %d, from %.1f s", f.Do, f.Nodes[0], j.at(from))
-		granted := map[int]bool{}
-		for _, h := range j.homes {
-			granted[h.region] = granted[h.region] || slices.ContainsFunc(h.replies, func(r reply) bool { return r.version > 0 && from < r.asked && r.at < to })
-		}
-		for region, any := range granted {
-			j.check(119, any, "no plan was granted after a third node's restart", "%s of node %d, from %.1f s, in %s", f.Do, f.Nodes[0], j.at(from), j.run.Regions[region].Name)
-		}
+		j.goesOn(119, f, settling)
+	}
+}
+
+// goesOn expects a change to be confirmed, and a plan granted in each region, within a time of a fault's end.
+func (j *judge) goesOn(promise int, f fault, within int64) {
+	from, to := f.Until, f.Until+within
+	changed := slices.ContainsFunc(j.calls, func(c *Call) bool { return c.ok() && c.needsTurn() && from < c.Start && c.End < to })
+	j.check(promise, changed, "no change was confirmed after a restart in an outage", "%s of nodes %v, from %.1f s", f.Do, f.Nodes, j.at(from))
+	granted := map[int]bool{}
+	for _, h := range j.homes {
+		granted[h.region] = granted[h.region] || slices.ContainsFunc(h.replies, func(r reply) bool { return r.version > 0 && from < r.asked && r.at < to })
+	}
+	for region, any := range granted {
+		j.check(promise, any, "no plan was granted after a restart in an outage", "%s of nodes %v, from %.1f s, in %s", f.Do, f.Nodes, j.at(from), j.run.Regions[region].Name)
 	}
 }
 
@@ -75,19 +80,24 @@ func (j *judge) lapsesInSite() {
 		return
 	}
 	wipe := j.run.Faults[slices.IndexFunc(j.run.Faults, func(f fault) bool { return f.Do == "wipe" })]
-	from, to, end := wipe.From+j.run.Lease/2, wipe.From+j.run.Lease, j.run.Zero+int64(j.Duration)*second
+	j.noLapses(19, func(at int64) bool { return at < wipe.From+j.run.Lease/2 || at > wipe.From+j.run.Lease })
+}
+
+// noLapses expects each home to have its next plan before its lease ends, at the times that count.
+func (j *judge) noLapses(promise int, counts func(at int64) bool) {
+	end := j.run.Zero + int64(j.Duration)*second
 	for id, h := range j.homes {
 		var held reply
 		for _, r := range append(slices.Clip(h.replies), reply{at: end, version: never}) {
 			if r.version <= held.version {
 				continue
 			}
-			if held.version > 0 && held.expires < r.at && (held.expires < from || held.expires > to) {
-				j.fail(19, "leases lapsed", "%s, at %.3f s", id, j.at(held.expires))
+			if held.version > 0 && held.expires < r.at && counts(held.expires) {
+				j.fail(promise, "leases lapsed", "%s, at %.3f s", id, j.at(held.expires))
 			}
 			held = r
 		}
-		j.checked[19]++
+		j.checked[promise]++
 	}
 }
 

@@ -101,7 +101,7 @@ func (v *verdict) table() string {
 var rules = map[string]int{
 	"act": 1, "lease": 2, "owner": 6, "handback": 7, "capacity": 8, "version": 10, "overshoot": 12, "power": 12, "endurance": 12, "region": 13, "reserve": 15, "saved": 20,
 	"settlement": 25, "energy": 26, "score": 26, "baseline": 107, "contained": 70, "envelope": 71,
-	"moved": 113, "product": 114, "manner": 115,
+	"moved": 113, "product": 114, "manner": 115, "shared": 159,
 }
 
 func judgeTrial(prearm, dir string) (*verdict, error) {
@@ -201,6 +201,15 @@ func (j *judge) capacities() (all []object) {
 	type armed struct {
 		Name  string
 		Watts int64 `json:"armed_w"`
+	}
+	for _, c := range j.confirmed("GET capacity", "GET continuous") {
+		var regions []object
+		for _, r := range continuousIn(c) {
+			regions = append(regions, object{"region": r.Name, "continuous_armed_w": r.Armed})
+		}
+		if regions != nil {
+			all = append(all, object{"start": c.Start, "end": c.End, "regions": regions})
+		}
 	}
 	for _, c := range j.confirmed("GET capacity") {
 		capacity := decode[struct {
