@@ -88,7 +88,13 @@ from,to,region,product,mw,price,currency
 		if err != nil {
 			return err
 		}
-		after, err := s.book(seller, dips, continuous, dryRun)
+		var soldBefore []api.ContinuousSale
+		if dryRun && continuous != nil {
+			if soldBefore, err = s.continuousSales(); err != nil {
+				return err
+			}
+		}
+		after, err := s.book(seller, before.Contract, dips, continuous, oversell, dryRun)
 		if err != nil {
 			return err
 		}
@@ -96,11 +102,12 @@ from,to,region,product,mw,price,currency
 			zone := cmp.Or(rows.zone, time.UTC)
 			if dips != nil {
 				if printResults(t, dips, *after.ContractStatus, zone); dryRun {
-					printRebooked(t, before.Contract, after.Contract, zone)
+					printRebooked(t, dipsRebooked(before.Contract, after.Contract, zone))
 				}
 			}
 			if continuous != nil {
 				printContinuousResults(t, continuous, zone)
+				printRebooked(t, continuousRebooked(soldBefore, after.Continuous.Sales, zone))
 			}
 			if printStoodDown(t, before); dryRun {
 				t.line("this was a dry run, and nothing was booked")
@@ -119,9 +126,9 @@ from,to,region,product,mw,price,currency
 // shownRebookings is enough to show that a file is of the wrong days.
 const shownRebookings = 10
 
-// printRebooked lists the sales that were booked already, and that a booking changes.
-func printRebooked(t table, before, after api.Contract, zone *time.Location) {
-	now, changed := unit.FromTime(time.Now()), 0
+// dipsRebooked says how a booking changes each sale for dips that was booked already.
+func dipsRebooked(before, after api.Contract, zone *time.Location) (changes []string) {
+	now := unit.FromTime(time.Now())
 	old, next := scheduleOf(before, now), scheduleOf(after, now)
 	describe := func(b contract.Block, region string) string {
 		sale := b.SaleOf(region, old.Standing)
@@ -130,14 +137,23 @@ func printRebooked(t table, before, after api.Contract, zone *time.Location) {
 	for _, p := range old.Beside(next, now) {
 		for _, region := range p.Before.Regions() {
 			if was, will := describe(p.Before, region), describe(p.After, region); was != will {
-				if changed++; changed <= shownRebookings {
-					t.line("%s from %s is booked as %s, and would be %s", region, p.After.From.Time().In(zone).Format(time.RFC3339), was, will)
-				}
+				changes = append(changes, rebooked(region, p.After.From, zone, was, will))
 			}
 		}
 	}
-	if changed > shownRebookings {
-		t.line("%d more booked sales would change", changed-shownRebookings)
+	return changes
+}
+
+func rebooked(region string, from unit.UTC, zone *time.Location, was, will string) string {
+	return fmt.Sprintf("%s from %s is booked as %s, and would be %s", region, from.Time().In(zone).Format(time.RFC3339), was, will)
+}
+
+func printRebooked(t table, changes []string) {
+	for _, change := range changes[:min(len(changes), shownRebookings)] {
+		t.line("%s", change)
+	}
+	if more := len(changes) - shownRebookings; more > 0 {
+		t.line("%d more booked sales would change", more)
 	}
 }
 

@@ -9,7 +9,10 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
+	"prearm/internal/core/reserve"
+	"prearm/protocol/contract"
 	"prearm/protocol/plan"
+	"prearm/protocol/unit"
 )
 
 // continuousNamed returns the continuous preset with a name, in any case, or zero.
@@ -26,6 +29,9 @@ func (f *resultsReader) soldBothWays(name, direction string) (plan.ContinuousPro
 	p := continuousNamed(cmp.Or(f.ours[name], name))
 	if p != 0 && !slices.Contains(bothDirections, strings.ToLower(direction)) {
 		return p, fmt.Errorf("direction %q: %v is sold in both at once, so give one row for each period, and write both or nothing", direction, p)
+	}
+	if p == 0 && direction != "" && slices.Contains(bothDirections, strings.ToLower(direction)) {
+		return p, fmt.Errorf("direction %q: write up or down, or name %v or %v with --product or --read-as %q", direction, plan.FCRN, plan.ContinentalFCR, cmp.Or(name, "THEIRS")+"=OURS")
 	}
 	return p, nil
 }
@@ -48,15 +54,17 @@ type booked struct {
 	Continuous *api.ContinuousReserve `json:"continuous,omitempty"`
 }
 
-// book books both kinds of result. They are two changes, so a file that has both is first rehearsed whole.
-func (s session) book(seller *client.Client, dips []api.Result, continuous []api.ContinuousSale, dryRun bool) (b booked, _ error) {
+// book books both kinds of result. They are two changes, so a file that has both is first judged whole.
+func (s session) book(seller *client.Client, before api.Contract, dips []api.Result, continuous []api.ContinuousSale, oversell, dryRun bool) (b booked, _ error) {
+	if dips != nil && continuous != nil {
+		if err := s.judgeWhole(before, dips, continuous, oversell); err != nil {
+			return b, err
+		}
+		seller = s.Overselling() // the cluster would judge each kind beside what the other is about to replace
+	}
 	bookDips, bookContinuous := seller.Book, seller.BookContinuous
 	if dryRun {
 		bookDips, bookContinuous = seller.PreviewBooking, seller.PreviewContinuous
-	} else if dips != nil && continuous != nil {
-		if _, err := seller.PreviewContinuous(s.ctx, continuous); err != nil {
-			return b, err
-		}
 	}
 	if dips != nil {
 		status, err := bookDips(s.ctx, dips)
@@ -73,6 +81,81 @@ func (s session) book(seller *client.Client, dips []api.Result, continuous []api
 		err = fmt.Errorf("the other rows were booked, but perhaps not those for %v, so book the file again: %w", continuous[0].Product, err)
 	}
 	return b, err
+}
+
+// judgeWhole returns why results of both kinds are refused, but for what [session.selling] says.
+func (s session) judgeWhole(before api.Contract, dips []api.Result, continuous []api.ContinuousSale, oversell bool) error {
+	held, err := s.Overselling().PreviewContinuous(s.ctx, continuous)
+	if err != nil || oversell {
+		return err
+	}
+	status, err := s.Overselling().PreviewBooking(s.ctx, dips)
+	if err != nil {
+		return err
+	}
+	old, err := s.Continuous(s.ctx)
+	if err != nil {
+		return err
+	}
+	c, err := s.Capacity(s.ctx)
+	if err != nil {
+		return err
+	}
+	was := reserve.Sold{Dips: scheduleOf(before, 0), Continuous: salesOf(old.Sales)}
+	next := reserve.Sold{Dips: scheduleOf(status.Contract, 0), Continuous: salesOf(held.Sales)}
+	if why := cmp.Or(reserve.Overreach(next.Continuous, salesOf(continuous), held), reserve.Crowding(was, next, &c)); why != "" {
+		return fmt.Errorf("nothing was booked: %s. To sell that all the same, add --oversell", why)
+	}
+	return nil
+}
+
+func salesOf(shown []api.ContinuousSale) (sales contract.ContinuousSales) {
+	for _, s := range shown {
+		sales = append(sales, s.Sale())
+	}
+	return sales
+}
+
+func describeSale(s contract.ContinuousSale, p plan.ContinuousProduct) string {
+	return strings.TrimSuffix(fmt.Sprintf("%g MW of %v at %s", s.Share.MW(), p, s.Price), " at ")
+}
+
+// continuousRebooked says how a booking changes each continuous sale that was booked already.
+func continuousRebooked(before, after []api.ContinuousSale, zone *time.Location) (changes []string) {
+	next, now := salesOf(after), unit.FromTime(time.Now())
+	for _, old := range salesOf(before) {
+		times := []unit.UTC{max(old.From, now)}
+		for _, s := range next.In(old.Region) {
+			times = append(times, s.From, s.To)
+		}
+		times = slices.DeleteFunc(times, func(t unit.UTC) bool { return t < max(old.From, now) || t >= old.To })
+		for _, t := range slices.Compact(times) {
+			if was, will := describeSale(old, old.Product), describeSale(next.At(old.Region, t), old.Product); was != will {
+				changes = append(changes, rebooked(old.Region, t, zone, was, will))
+			}
+		}
+	}
+	return changes
+}
+
+// continuousSales returns those that have not ended. A cluster of an earlier release has none, and no such route.
+func (s session) continuousSales() ([]api.ContinuousSale, error) {
+	e, err := s.Envelope(s.ctx)
+	if err != nil || e.Envelope.Plan().Continuous == 0 {
+		return nil, err
+	}
+	held, err := s.Continuous(s.ctx)
+	return held.Sales, err
+}
+
+// printContinuousSales lists sales as comments, since no contract's file can set them.
+func printContinuousSales(t table, sales []api.ContinuousSale) {
+	if len(sales) > 0 {
+		t.line("# Also sold, in both directions. Only prearm contract book changes these, and a row of 0 MW cancels one:")
+	}
+	for _, s := range sales {
+		t.line("#   %s from %s to %s: %s", s.Region, when(s.From), when(s.To), describeSale(s.Sale(), s.Product))
+	}
 }
 
 func printContinuousResults(t table, sales []api.ContinuousSale, zone *time.Location) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"prearm/internal/sys/command"
+	"prearm/protocol/contract"
 )
 
 func TestOneFileBooksBothKindsOfProduct(t *testing.T) {
@@ -30,6 +31,17 @@ func TestOneFileBooksBothKindsOfProduct(t *testing.T) {
 	o.types("telemetry show", command.ExitOK, "nordic-fcr-n")
 	o.types("forecast --product nordic-fcr-n", command.ExitOK, "nordic-fcr-n", "UNKNOWN")
 
+	o.types("contract show", command.ExitOK, "# north from 2030-01-01T08:00:00Z to 2030-01-01T09:00:00Z: 2 MW of nordic-fcr-n")
+
+	o.writes("again.csv", "from,to,region,product,mw\n2030-01-01T08:30Z,2030-01-01T09:00Z,north,nordic-fcr-n,0")
+	o.types("contract book again.csv --dry-run", command.ExitOK, "north from 2030-01-01T08:30:00Z is booked as 2 MW of nordic-fcr-n at ", "would be 0 MW of nordic-fcr-n")
+	o.writes("mixed.csv", "from,region,product,mw\n2030-01-01T08:00Z,north,static,0\n2030-01-01T10:00Z,north,nordic-fcr-n,1")
+	o.types("contract book mixed.csv", command.ExitFailed, "nothing was booked", "known to reach 0.000 MW")
+	o.sells("- 08 09 north: 1.0 products: north: static prices: north: 4 EUR")
+	o.types("envelope widen fcr-n", command.ExitFailed, "the continuous ones are nordic-fcr-n and continental-fcr")
+	o.writes("standing.yaml", "product: nordic-fcr-n")
+	o.types("contract set standing.yaml", command.ExitFailed, "is a continuous product")
+
 	o.writes("alone.csv", "from,region,mw\n2030-01-01T09:00Z,north,2")
 	o.types("contract book alone.csv --product nordic-fcr-n", command.ExitFailed, "known to reach 0.000 MW", "--oversell")
 	if shown := o.types("contract book alone.csv --product nordic-fcr-n --oversell --json", command.ExitOK); strings.Count(shown, `"share_w": 2000000`) != 2 {
@@ -43,11 +55,20 @@ func TestARowOfAContinuousProductIsNotTakenForAnother(t *testing.T) {
 		"2030-01-09,13:00,SE3,nordic-fcr-n,up,1":                                         "sold in both at once",
 		"2030-01-09,13:00,SE3,nordic-fcr-n,,1\n2030-01-09,13:00,SE3,FCR-D,,2":            "09T12+1=1000000 09T12+1=2000000",
 		"2030-01-09,13:00,SE3,nordic-fcr-n,,1\n2030-01-09,13:00,SE3,nordic-fcr-n,both,2": "add up only if each has a price",
+		"2030-01-09,13:00,SE3,FCR-N,Symmetric,1":                                         `--read-as "FCR-N=OURS"`,
 		// The hour that occurs twice is counted for each product by itself.
 		"2030-10-27,02:00,SE3,,,0\n2030-10-27,02:00,SE3,nordic-fcr-n,,0\n2030-10-27,02:00,SE3,nordic-fcr-n,,0": "27T00+1=0 27T00+1=0 27T01+1=0",
 	} {
 		if got := periodsIn(t, "Europe/Stockholm", head+text); !strings.Contains(got, want) {
 			t.Errorf("%q gives %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAColumnThatNamesAContinuousProductIsNotIgnored(t *testing.T) {
+	for _, p := range contract.ContinuousPresets {
+		if got := periodsIn(t, "UTC", "from,region,mw,reserve\n2030-01-09 13:00,SE3,1,"+p.String()); !strings.Contains(got, "could change what was sold") {
+			t.Errorf("a row for %v gives %q", p, got)
 		}
 	}
 }

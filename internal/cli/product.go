@@ -22,9 +22,7 @@ import (
 
 // loadProduct takes a preset's name, or the path of a definition. No name has a dot in it.
 func loadProduct(name string) (contract.Product, error) {
-	if p := continuousNamed(name); p != 0 {
-		return contract.Product{}, fmt.Errorf("%v is a continuous product, and this needs one for dips: see docs/guides/fcr-n.md", p)
-	} else if filepath.Ext(name) == "" {
+	if filepath.Ext(name) == "" {
 		return contract.Preset(strings.ToLower(name))
 	}
 	text, err := textfile.Read(name)

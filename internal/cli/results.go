@@ -40,7 +40,7 @@ var (
 	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
 		`clear|sold|fill|match|execut|success|select|outcome|` +
 		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
-	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
+	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|continental-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
 	// A reference has no say either, unless it is to a product or a period, or is no reference: a Swedish time is a "tid".
 	referenceHeading = regexp.MustCompile(`(^|[^bl])id$|reference`)
 	tellingReference = regexp.MustCompile(`product|service|direction|period|position|mtu|^(start|slut|slutt|stopp|leverans)?tid$`)
@@ -111,7 +111,7 @@ func (f *resultsReader) take(cells []string) (err error) {
 	f.volumes = append(f.volumes, cell("mw"))
 	name, product, side := cmp.Or(cell("product"), f.product), (*contract.Product)(nil), plan.Low
 	continuous, err := f.soldBothWays(name, cell("direction"))
-	if continuous == 0 {
+	if continuous == 0 && err == nil {
 		product, side, err = f.sold(name, cell("direction"))
 	}
 	if err != nil {

@@ -80,7 +80,10 @@ func Preset(name string) (Product, error) {
 			return p, nil
 		}
 	}
-	return Product{}, fmt.Errorf("unknown product %q: use %s, or define your own", name, strings.Join(names, ", "))
+	if _, found := plan.ContinuousNamed(name); found {
+		return Product{}, fmt.Errorf("%s is a continuous product, and this needs one for dips: see docs/guides/fcr-n.md", name)
+	}
+	return Product{}, fmt.Errorf("unknown product %q: use %s, or define your own; the continuous ones are %v and %v", name, strings.Join(names, ", "), plan.FCRN, plan.ContinentalFCR)
 }
 
 // String returns the product's name.

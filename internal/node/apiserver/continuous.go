@@ -50,13 +50,17 @@ func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*bo
 			return nil, invalid("result %d: %v", i+1, err)
 		}
 	}
-	booked, err := s.cfg.FleetConfig().BookContinuous(booking.Results, s.now())
+	config := s.cfg.FleetConfig()
+	booked, err := config.BookContinuous(booking.Results, s.now())
 	if err != nil {
 		return nil, invalid("nothing was booked: %v", err)
 	}
 	held := s.continuous(ctx)
-	if why := reserve.Overreach(booked, booking.Results, held); why != "" && !in.Oversell {
-		return nil, invalid("nothing was booked: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
+	if !in.Oversell {
+		c, before := s.capacity(ctx), reserve.Sold{Dips: config.Schedule, Continuous: config.Continuous}
+		if why := cmp.Or(reserve.Overreach(booked, booking.Results, held), reserve.Crowding(before, reserve.Sold{Dips: before.Dips, Continuous: booked}, &c)); why != "" {
+			return nil, invalid("nothing was booked: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
+		}
 	}
 	if !in.DryRun {
 		err = s.doOnce(ctx, fleet.Command{Change: booking})

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 
 	"prearm/api"
@@ -27,12 +28,12 @@ func (o Overselling) unlessConfirmed(asks asking) asking {
 }
 
 // refuseOverselling reads the shards only if something is asked, so that a change which sells nothing waits for none.
-func (s *Server) refuseOverselling(ctx context.Context, asked reserve.Asked) error {
+func (s *Server) refuseOverselling(ctx context.Context, asked reserve.Asked, before, after reserve.Sold) error {
 	if asked.Nothing() {
 		return nil
 	}
 	c := s.capacity(ctx)
-	if why := asked.Refusal(&c); why != "" {
+	if why := cmp.Or(asked.Refusal(&c), reserve.Crowding(before, after, &c)); why != "" {
 		return invalid("nothing was changed: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
 	}
 	return nil
