@@ -86,6 +86,14 @@ func TestTheGuideToSharingABatteryWorks(t *testing.T) {
 	bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(commands(t, "../docs/guides/share-a-battery.md"), "127.0.0.", ownNetwork()))
 }
 
+func TestTheGuidesToFCRNWork(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	need(t, "jq", "apt-get install jq")
+	script := commands(t, "../docs/guides/fcr-n.md") + commands(t, "../docs/guides/quarters.md")
+	bash(t, t.TempDir(), "set -eux\n"+strings.ReplaceAll(script, "127.0.0.", ownNetwork()))
+}
+
 // ownNetwork returns the start of some loopback addresses whose ports no other test is using.
 func ownNetwork() string {
 	return fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
