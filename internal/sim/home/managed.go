@@ -48,6 +48,10 @@ func (h *Home) manage(fleet scenario.Fleet, seed uint64) {
 	d.Seed(seed, 0x77697368)
 	if x := d.between(0, 1); x < m.Spot+m.SelfConsumption {
 		h.steward = &steward{cells: h.cells(), midnight: h.at.Add(-fleet.StartOfDay()), continuous: m.Continuous}
+		if b := h.steward.cells; len(m.KWh) > 0 {
+			larger := d.between(m.KWh[0], m.KWh[1]) * kilowattHour / b.capacity
+			b.capacity, b.reserve, b.charge = larger*b.capacity, larger*b.reserve, larger*b.charge
+		}
 		if b := h.steward.cells; m.Charge > 0 {
 			b.charge = b.reserve + m.Charge*(b.capacity-b.reserve)
 		}

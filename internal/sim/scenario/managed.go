@@ -16,6 +16,8 @@ type Managed struct {
 	Continuous bool `yaml:"continuous,omitempty"`
 	// Charge, unless zero, is how full each begins, above its reserve. It spares a short run the hours of getting ready.
 	Charge float64 `yaml:"charge,omitempty"`
+	// KWh, unless empty, is the least and the most that each stores. Otherwise all have the measured homes' 6.4 kWh.
+	KWh []float64 `yaml:"kwh,omitempty,flow"`
 }
 
 // madeUpPrices are a day's, with a peak in the morning and one in the evening that is worth exporting for.
@@ -35,6 +37,8 @@ func (m *Managed) review(r *review, homes Homes) {
 	r.part(m.Spot, "fleet.managed.spot")
 	r.part(m.SelfConsumption, "fleet.managed.self_consumption")
 	r.part(m.Charge, "fleet.managed.charge")
+	r.need(len(m.KWh) == 0 || len(m.KWh) == 2 && within(m.KWh[0], 1, 100) && within(m.KWh[1], m.KWh[0], 100), "fleet.managed.kwh",
+		"%v is not a range of stores: give the least and the most, from 1 to 100, such as [5, 15]", m.KWh)
 	r.need(m.Spot+m.SelfConsumption <= 1.001, "fleet.managed", "the parts add up to %.3g: make them add up to 1 or less", m.Spot+m.SelfConsumption)
 	r.need(len(m.Prices)%24 == 0, "fleet.managed.prices", "there are %d: give 24 for each day", len(m.Prices))
 	for i, price := range m.Prices {

@@ -78,6 +78,7 @@ func TestFCRNOutlastsARestore(t *testing.T) {
 
 // This is the week of TestManagedBatteriesKeepEveryPromiseThroughAMeasuredWeek, in pieces of four hours of which the last
 // two and a half are sold. About half of the 200 homes pass the probe, and each of those sells 1.8 kW of both products.
+// The stores are those of the model from which that figure comes. One of 6.4 kWh could hold no more than 1.85 kW of each.
 func TestFCRNIsFollowedThroughAMeasuredWeek(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	millihertz, prices := recordedColumn(t, "nordic-2025-03-03-week.csv", 0), recordedColumn(t, "se3-2025-03-03-prices.csv", 1)
@@ -91,7 +92,7 @@ seed: %[1]d
 duration: 4h
 contract: {product: nordic-fcr-d-up, lease: 120s, cover_percent: 0}
 regions: [{name: north, devices: 200, mw: 0}]
-fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true}}
+fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true, kwh: [5, 15]}}
 amendments: [{at: 90m, for: 3h, mw: {north: 0.19}}]
 continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.19}}]}`, hour, hour%24))
 			s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
