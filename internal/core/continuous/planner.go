@@ -18,7 +18,8 @@ const (
 	// stillPercent is how far from its part a home's share may be, and stay. Each change costs an acknowledgement.
 	stillPercent = 2
 	// sparePercent of what is wanted is the room that homes are asked to keep, so that some can take over from others.
-	sparePercent = 110
+	// While dips have nothing to spare it is tightPercent.
+	sparePercent, tightPercent = 110, 101
 	// dearest is about the most watts of an offer for dips that one watt of room costs: two hours of a store, against 25 minutes.
 	dearest = 5
 	// A home lacks charge if it offers under fullPercent of its room. After that has grown, it has clearing to take the power from its plan for dips.
@@ -161,7 +162,7 @@ func (l *Ledger) roomWanted(usable unit.Watts) unit.Watts {
 	if l.setting.ForDips == 0 {
 		return wanted
 	}
-	return min(wanted, perMille(max(terms.Own, usable), limitPerMille)+l.surplusForDips()/dearest)
+	return min(wanted, max(terms.Own, usable).Percent(tightPercent)+l.surplusForDips()/dearest)
 }
 
 func (l *Ledger) surplusForDips() unit.Watts {

@@ -3,11 +3,13 @@ package reserve
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 
 	"prearm/api"
 	"prearm/internal/core/continuous"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -43,9 +45,7 @@ func crowdingIn(region api.Region, held api.ContinuousRegion, cover int, before,
 		return block.SaleOf(name, s.Standing)
 	}
 	for _, sale := range after.Continuous.In(name) {
-		// The offers already lack what the present sale takes.
-		more := continuous.Takes(sale.Product, sale.Share, cover, held.Reach) - continuous.Takes(sale.Product, held.Sold, cover, held.Reach)
-		if more <= 0 || sale.To <= now {
+		if sale.Share <= held.Sold || sale.To <= now { // the offers already lack what the present sale takes
 			continue
 		}
 		from := max(sale.From, now)
@@ -59,11 +59,27 @@ func crowdingIn(region api.Region, held api.ContinuousRegion, cover int, before,
 			raised := sale.Share > before.Continuous.At(name, t).Share ||
 				harder(dips, dipsAt(before.Dips, t), after.Dips.Standing.Terms, before.Dips.Standing.Terms)
 			terms := contract.Terms{Sustain: after.Dips.Standing.Sustain}.Under(dips.Product)
-			if left := max(offering(region, terms, t.Sub(now)).OfferUnder(terms)-more, 0); raised && dips.Share > left {
-				return fmt.Sprintf("%s would owe %.3f MW of %v from %v, and its %.3f MW of %v would leave about %.3f MW for that",
-					name, dips.Share.MW(), dips.Product, t, sale.Share.MW(), sale.Product, left.MW())
+			left := leftForDips(offering(region, terms, t.Sub(now)), terms, sale.Product, held, cover)
+			if raised && dips.Share > left(sale.Share) {
+				fits := unit.Watts(max(sort.Search(int(sale.Share/unit.Kilowatt)+1, func(kW int) bool { return dips.Share > left(unit.Watts(kW)*unit.Kilowatt) })-1, 0))
+				return fmt.Sprintf("%s would owe %.3f MW of %v from %v, and its %.3f MW of %v would leave about %.3f MW for that. Beside all of it, about %.3f MW of %[6]v can be sold",
+					name, dips.Share.MW(), dips.Product, t, sale.Share.MW(), sale.Product, left(sale.Share).MW(), (fits * unit.Kilowatt).MW())
 			}
 		}
 	}
 	return ""
+}
+
+// leftForDips returns what a region could offer for dips beside a continuous sale, by its power and by its stores.
+// Each home that does not serve that product is taken to offer the region's mean.
+func leftForDips(region api.Region, terms contract.Terms, p plan.ContinuousProduct, held api.ContinuousRegion, cover int) func(sale unit.Watts) unit.Watts {
+	offer, homes := region.OfferUnder(terms), 0
+	for _, g := range region.Equipment {
+		homes += g.Homes
+	}
+	others := offer * unit.Watts(max(homes-held.Homes, 0)) / unit.Watts(max(homes, 1))
+	return func(sale unit.Watts) unit.Watts {
+		more := continuous.Takes(p, sale, cover, held.Reach) - continuous.Takes(p, held.Sold, cover, held.Reach)
+		return max(min(offer-more, others+continuous.StoresLeave(p, sale, held.Reach, terms.Sustain)), 0)
+	}
 }

@@ -31,8 +31,8 @@ func TestTheSameWattsAreNotSoldForDipsAndAsFCRN(t *testing.T) {
 			return err
 		}
 
-		w.refused(line(careful, 1, 7000), http.StatusUnprocessableEntity, "its 0.007 MW of nordic-fcr-n would leave about 0.009 MW")
-		w.ok(dips(1, 9000))
+		w.refused(line(careful, 1, 7000), http.StatusUnprocessableEntity, "its 0.007 MW of nordic-fcr-n would leave about 0.006 MW")
+		w.ok(dips(1, 5000))
 		w.ok(line(careful, 1, 7000))
 		w.refused(dips(1, 12_000), http.StatusUnprocessableEntity, "coast would owe 0.012 MW")
 		w.ok(dips(2, 18_000))
