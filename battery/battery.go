@@ -203,6 +203,9 @@ func (m *Manager) restore(now unit.Instant, in *Input, normal, still bool) (draw
 		if still {
 			w = min(w, m.restoring[side])
 		}
+		if still && back == plan.Low && in.continuous().Product != 0 && (in.Holdings[back].Busy || in.Frequency < plan.Nominal) {
+			w = m.restoring[side] // a discharge that makes room for the line would undo the response as it fell
+		}
 		m.restoring[side] = max(min(w, free), 0)
 		draw += towards(back, m.restoring[side])
 	}

@@ -132,6 +132,18 @@ func TestAShareForEventsCannotGrowIntoTheLinesCharge(t *testing.T) {
 	h.wantShares("of a fleet that wants more", 1200, 600, 0)
 }
 
+// Promise 10.
+func TestADischargeThatMakesRoomForTheLineStandsStillInADip(t *testing.T) {
+	h := regulating(t, 10_000-1900, 1800, 1800, 0)
+	h.run(42*time.Minute, 50_095)
+	before := h.order.Resting()
+	h.want("the baseline before the dip", before, -625, -500)
+	for range 120 {
+		h.run(time.Second, 49_800)
+		h.want("the baseline in the dip", h.order.Resting(), before, before)
+	}
+}
+
 func TestAnEmptyOrFullBatteryGetsReadyForTheLine(t *testing.T) {
 	for _, storedWh := range []float64{2000, 10_000} {
 		h := newHome(t, storedWh, rating, 0)
