@@ -80,7 +80,9 @@ func (f *lineFleet) checkRecords(h *lineHome, records map[time.Duration][]histor
 	promise := &h.findings.Settlement
 	for q := f.quarterOf(f.totals.start); q.from < f.Duration; q = (span{q.to, q.to + quarter}) {
 		own, due := records[q.from], h.talliesDue(q)
-		shared := h.acked.most(span{q.from + quarterEdge, min(q.to, f.Duration) - quarterEdge}) > 0
+		// A plan with no lease ends a share, and is never named. A home that lost power did not give its share up.
+		inside := span{q.from + quarterEdge, min(q.to, f.Duration) - quarterEdge}
+		shared := h.acked.most(inside) > 0 && (h.held.most(inside) > 0 || len(h.outages) > 0)
 		saved, tallies := h.secondsIn(h.saved, q)
 		sent, _ := h.secondsIn(h.sent, q)
 		if f.struckBy("clock") { // only its energy then shows which quarter-hour a tally belongs to
