@@ -109,13 +109,30 @@ Once a sale has settled, ten minutes of calm ask for no acknowledgement, and the
 
 **Found on the way.** A gateway keeps replies of up to 63 bytes, and learnt nothing from a longer one, not even its number. That was rare, but a continuous plan adds about 20 bytes to every renewal. It now keeps the number, and the shard repeats the reply.
 
-**What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A file with both kinds of result is two commands, after a rehearsal of each.
+**What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A lease with nothing at stake never lapses, and the takers' rules all count on that, so this is [a limit](../docs/limits.md#when-homes-cannot-be-heard). A file with both kinds of result is two commands, after a rehearsal of each.
 
 **Not yet measured.**
 
 - The wait in `busy` with every battery selling. A storm's requests and replies have no continuous part, but its renewals do, and each shard's entry does a little more.
-- How far the power sags while a cut-off region is handed over. Each lease's room takes two steps of the lender to arrive, so we expect a few seconds' worth. Nothing plans a surplus for that, as loans for dips do.
 - What lending costs with hundreds of regions. Each step that moves room is a new fleet config, up to twice a second while a region is short, and each assignment works out a `Move` for its whole group.
+
+## Beside a sale for dips
+
+In the real week's most one-sided 16 minutes, 58 batteries of 6.4 kWh sold 97 kW each of FCR-N and FCR-D. FCR-D sagged to 65% for 50 s. We suspected the two minutes' notice, and the charge. A trace of every home's two offers showed that it was neither.
+Frequency passed 50.1 Hz, so baselines stood still, and some homes could not fill their rooms. The others were asked for more, and the rooms grew from 107 to 116 kW. A home took all of its room off its offer for dips, even below the share that it held.
+**In a small store a watt of room costs 4.8 W of FCR-D,** which is two hours against 25 minutes. So 9 kW of room, which nobody used, cost 42 kW.
+
+| choice | what lost, and why |
+|---|---|
+| **A share for dips stays on offer, whatever the room.** The planner for dips then sees a home that is fuller than the rest, and moves its share by its usual rules | A second figure in each request, for what the home would like to hold. That planner would have had to learn of FCR-N |
+| **Room beyond 101% of the sale is at most a fifth of the surplus for dips.** The two then divide what is spare | Always 110%, with cover. When both sales began at once, 103 batteries offered 100 kW for a sale of 190 kW of FCR-D. With this rule, at 102%, they offered 172 kW. A switch between two sizes would swing, since each size calls for the other |
+| **A booking is checked by the stores as well as by power** | Power alone, which we built first. For 1,000 small batteries it left 2 MW for dips, where their stores leave 0.4. The stores are known only by the reach, which leaves out the cushions, so the check is about 6% too careful |
+
+In `TestFCRNTakesNothingFromAShareForDips`, FCR-D falls to 58% with neither of the first two rules, and stays over 97% with either. Only the first holds for a sale that does not fit.
+In a fleet that is sold out, a home that comes back from an opt-out can take 5 kW for dips before it has any room, and keeps that. FCR-N is then the one that is short.
+
+**A cut-off region.** 119 batteries sold 100 kW, and the region with 30 kW of it was cut off for four minutes. Its shard was small, so all of its leases ended within 4 s, which is the worst case.
+The fleet fell to 74%, and was under 97% for 9 s in all, of which about 2 s came as the room went back. That was one run in virtual time. FCR-D was covered just as far with FCR-N as without.
 
 ## The home
 
@@ -178,11 +195,9 @@ Both checkers read the same new records, and share no code. [The checker's page]
 |---|---|---|---|
 | `scenarios/fcr-n.yaml` | 99.5% | 0.34% | plans at most 102.0%; 96.6% logged; records 0.4% under the true energy |
 | a restore in the sale's fourth minute | 100% | 0.21% | no record missing; 54% logged |
-| the real week's most one-sided 16 minutes; 59 batteries at 55% charge, 97 kW each of FCR-N and FCR-D | 100% | 1.31% | FCR-D sagged: see below |
 
 **Open.**
 
-- **FCR-D sagged to 66% for about 50 s** in that last run, from 10 s after FCR-N's sale began. The homes' offers for dips fell with it, and the API reported it. The sale was booked two minutes ahead, and the batteries were nearly fully sold. The cause is not known.
 - **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
 - **`TestContinuousSchedules/4` fails**, on `energy` and `contained`. It sells continental FCR, whose line is still moving when FCR-D begins. Reports lack up to 4% of a home's energy, and the fleet was scored 9% low at one moment. We take that for the third finding above. **Seed 9 fails too**, on `energy`, and has not been looked into.
   The simulator's truth counts the line as the inverter has followed it, and a device counts it as commanded. With a truth that did the same, the second checker broke `act` when a share rose in a dip. A likely cure is for `battery.Equipment` to follow the line's lag, as it does a wish's.
