@@ -21,13 +21,32 @@ const (
 	scoreWithin = 0.01
 	// talliesWithin is how long a connected home in a small fleet may keep a tally: its turn comes each minute, and then its check-in.
 	talliesWithin = 2*time.Minute + afterCut
+	// In a larger one, turns come tallyPace apart for each home of a shard, and at least each hour.
+	tallyPace = 72 * time.Millisecond
 )
 
 // quarterEnergy is in joules, upwards and downwards, over the homes whose records must be whole.
 type quarterEnergy struct {
 	recorded, given [2]float64
-	// doubt is what rounding and the quarter-hour's edges can explain.
+	// doubt is what the quarter-hour's edges can explain.
 	doubt float64
+	homes int
+}
+
+// rounding returns the joules by which some homes' means, in whole watts, may be off together. Each is off by up to half a watt,
+// and by a quarter on average. A few may be over that average, by up to four standard deviations of their sum.
+func rounding(homes int) float64 {
+	n := float64(homes)
+	return quarter.Seconds() * min(n/2, max(n/4, 4*math.Sqrt(n/12)))
+}
+
+// talliesTake returns how long a connected home may keep a tally. No shard has more homes than its region.
+func talliesTake(regions []history.Region) time.Duration {
+	turn := time.Minute
+	for _, r := range regions {
+		turn = max(turn, time.Duration(r.Devices)*tallyPace)
+	}
+	return talliesWithin - time.Minute + min(turn, time.Hour)
 }
 
 // quarterOf returns the quarter-hour that holds a time.
@@ -128,7 +147,7 @@ func (h *lineHome) talliesDue(q span) bool {
 	for _, fault := range h.Faults {
 		from = max(from, h.lasting(fault).to)
 	}
-	return from+talliesWithin <= min(h.until, h.Duration)
+	return from+talliesTake(h.Regions) <= min(h.until, h.Duration)
 }
 
 // addEnergy sets a record beside what the home truly gave while its line asked for power each way.
@@ -144,7 +163,7 @@ func (f *lineFleet) addEnergy(h *lineHome, q span, r history.QuarterRecord) {
 			}
 		}
 	}
-	doubt := quarter.Seconds() / 4 // the mean error of a figure in whole watts
+	var doubt float64
 	for _, edge := range []time.Duration{q.from, q.to} {
 		least, most := h.gives.extremes(span{edge, edge}.widened(quarterEdge))
 		doubt += float64(max(most, -least)) * max(time.Second, quarterEdge*time.Duration(count(f.misdated()))).Seconds()
@@ -155,7 +174,7 @@ func (f *lineFleet) addEnergy(h *lineHome, q span, r history.QuarterRecord) {
 		f.energies[q.from] = new(quarterEnergy)
 	}
 	e := f.energies[q.from]
-	e.doubt += doubt
+	e.doubt, e.homes = e.doubt+doubt, e.homes+1
 	for way, mean := range []float64{float64(r.Up), float64(r.Down)} {
 		e.recorded[way] += mean * quarter.Seconds()
 		e.given[way] += given[way]
@@ -167,7 +186,7 @@ func (f *lineFleet) checkQuarters() {
 	for _, from := range slices.Sorted(maps.Keys(f.energies)) {
 		e := f.energies[from]
 		for way, name := range []string{"upwards", "downwards"} {
-			f.found.Energy.judge(math.Abs(e.recorded[way]-e.given[way]) <= energyWithin*math.Abs(e.given[way])+e.doubt,
+			f.found.Energy.judge(math.Abs(e.recorded[way]-e.given[way]) <= energyWithin*math.Abs(e.given[way])+e.doubt+rounding(e.homes),
 				"the quarter-hour from %s is recorded with %.0f J %s, and its honest homes gave %.0f J", seconds(from), e.recorded[way], name, e.given[way])
 			f.figures.RecordedJ += e.recorded[way]
 			f.figures.GivenJ += e.given[way]
