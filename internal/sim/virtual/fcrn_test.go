@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -37,13 +38,31 @@ func TestTheScenarioOfFCRN(t *testing.T) {
 func TestContinuousSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	eachSeedUpTo(t, depth.Choose[uint64](1, 2, 100), func(t *testing.T, seed uint64) {
-		s := keptOr(t, chaos.WithContinuous(seed))
-		o := play(t, s, drawDeath(seed))
-		o.demandTimelyRecovery(t)
-		t.Log(o.Continuous)
-		// A liar may take a share and give nothing, and a faulty sensor may read a dip for ever.
-		o.demand(t, o.Continuous.HeldEnd >= 0.97 || o.Liars+o.FaultySensors > 0, "not recovered: it ends with %.1f%% of the sale held", 100*o.Continuous.HeldEnd)
+		playContinuous(t, keptOr(t, chaos.WithContinuous(seed)), seed)
 	})
+}
+
+// These failed for the same reason as schedule 4, which CI plays. Each takes half a minute.
+func TestContinuousSchedulesThatFailedAlike(t *testing.T) {
+	depth.SkipUnlessAudit(t)
+	paths, err := filepath.Glob("testdata/alike/*.yaml")
+	must(t, err)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load(path)
+			must(t, err)
+			playContinuous(t, s, s.Seed)
+		})
+	}
+}
+
+func playContinuous(t *testing.T, s *scenario.Scenario, seed uint64) {
+	o := play(t, s, drawDeath(seed))
+	o.demandTimelyRecovery(t)
+	t.Log(o.Continuous)
+	// A liar may take a share and give nothing, and a faulty sensor may read a dip for ever.
+	o.demand(t, o.Continuous.HeldEnd >= 0.97 || o.Liars+o.FaultySensors > 0, "not recovered: it ends with %.1f%% of the sale held", 100*o.Continuous.HeldEnd)
 }
 
 // The batteries' stores are nearly sold out. Frequency leaves the normal band as the sale begins, so some cannot free their power, and the others are asked for more room.
