@@ -1,6 +1,8 @@
 package battery_test
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -60,6 +62,52 @@ func TestEachProductHasItsOwnPartOfAnErrorOfGain(t *testing.T) {
 			response, line := unit.Watts(300).Percent(gain), unit.Watts(1800).Percent(gain)
 			h.want("the response", e.Baseline-e.Draw, response-3, response+3)
 			h.want("what the line gives", r.Baseline-r.Draw, line-3, line+3)
+		}
+	}
+}
+
+// The share steps every 15 s through a dip, by many times the response. Each battery is as slow as its product allows.
+func TestASlowOrNoisyBatteryHasItsPowerSplitRightly(t *testing.T) {
+	for name, c := range map[string]struct {
+		product plan.ContinuousProduct
+		ticks   int
+		ramps   bool
+		noise   int
+	}{
+		"late": {plan.FCRN, 24, false, 0}, "later": {plan.ContinentalFCR, 90, false, 0},
+		"late and noisy": {plan.FCRN, 24, false, 10}, "ramping and noisy": {plan.FCRN, 24, true, 10},
+	} {
+		var m battery.Manager
+		in := battery.Input{Wishes: true, Rating: rating, Frequency: plan.Nominal}
+		in.Room = battery.Room{{Watts: rating, Energy: capacity}, {Watts: rating, Energy: capacity}}
+		h, rng := &in.Holdings[plan.Low], rand.New(rand.NewPCG(1, 2))
+		*h = battery.Holding{Lent: rating, Event: fcrD(400)[battery.Event], Continuous: battery.Symmetric{Product: c.product, Watts: 100}}
+		orders := make([]battery.Order, c.ticks)
+		var gave, credited [2]float64 // the response, and the line
+		for i := range 1500 {
+			if i >= 300 && i%150 == 0 {
+				share := unit.Watts(100 + rng.IntN(2000))
+				h.Continuous.Watts, h.Continuous.Asked, h.Busy = share, share, true
+			}
+			if h.Busy && i%10 == 0 {
+				h.Asked = unit.Watts(180 + rng.IntN(40))
+			}
+			obeyed := orders[:1]
+			if c.ramps {
+				obeyed = orders
+			}
+			var response, line float64
+			for _, o := range obeyed {
+				response, line = response+float64(o.Gives[plan.Low])/float64(len(obeyed)), line-float64(o.Line)/float64(len(obeyed))
+			}
+			in.Read, in.Draw = in.Read.Add(tick), unit.Watts(rng.IntN(2*c.noise+1)-c.noise)-unit.Watts(response+line)
+			orders = append(orders[1:], m.Step(in.Read, &in))
+			e, r := m.Equipment(plan.Low, rating, &in), m.Continuous(&in)
+			gave = [2]float64{gave[0] + response, gave[1] + line}
+			credited = [2]float64{credited[0] + float64(max(e.Baseline-e.Draw, 0)), credited[1] + float64(r.Baseline-r.Draw)}
+		}
+		if math.Abs(credited[0]/gave[0]-1) > 0.02 || math.Abs(credited[1]/gave[1]-1) > 0.02 {
+			t.Errorf("%s: the response and the line are credited with %.0f, and gave %.0f", name, credited, gave)
 		}
 	}
 }

@@ -2,12 +2,13 @@ package battery
 
 import (
 	"slices"
+	"time"
 
 	"prearm/protocol/unit"
 )
 
-// mostCommands bounds a trail. It is over twice what a sensor's readings cause in followTime.
-const mostCommands = 128
+// mostCommands bounds a trail. It holds 20 a second for the ten seconds that the slowest product allows. Past that, the second oldest goes.
+const mostCommands = 200
 
 // A trail has the commands that a battery may still be obeying, oldest first. One meter reads the line and an event's response
 // as one, so only the battery's place on its trail tells how much is whose (promise 10). It is empty while there is no line.
@@ -32,8 +33,8 @@ func (t *trail) add(c command) {
 }
 
 // pass drops the commands that a reading shows to be past, and those that the battery has had its time to leave.
-func (t *trail) pass(read unit.Instant, draw unit.Watts) {
-	for len(*t) > 1 && read.Sub((*t)[1].at) >= followTime {
+func (t *trail) pass(read unit.Instant, draw unit.Watts, within time.Duration) {
+	for len(*t) > 1 && read.Sub((*t)[1].at) >= within {
 		*t = slices.Delete(*t, 0, 1)
 	}
 	from, _ := t.between(read, draw)
@@ -82,7 +83,7 @@ func abs(w unit.Watts) unit.Watts { return max(w, -w) }
 // noteCommand puts a new order on the trail.
 func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
 	t := &m.line.trail
-	t.pass(in.Read, in.Draw-m.offset)
+	t.pass(in.Read, in.Draw-m.offset, max(followTime, in.continuous().Product.Terms().FullWithin))
 	if o.Line == 0 && in.continuous().Watts == 0 && !t.hasLine() {
 		*t = nil
 		return
