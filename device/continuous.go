@@ -66,6 +66,11 @@ func (d *Device) ObserveContinuous(now unit.Instant, r ContinuousReading) {
 	d.due = now
 }
 
+// measures reports whether the last reading still stands.
+func (c *continuous) measures(now unit.Instant) bool {
+	return !c.reading.Unread && now.Sub(c.readAt) < continuousReadingLasts
+}
+
 func withinRange(w unit.Watts) unit.Watts { return min(max(w, -checkin.MaxWatts), checkin.MaxWatts) }
 
 // Continuous returns the continuous plan, with the time that is now left until what is coming. It is zero once its
@@ -108,7 +113,7 @@ func (d *Device) ContinuousSetpoint(now unit.Instant) unit.Watts {
 // for, so the cluster cannot give the same watts to both plans.
 func (d *Device) continuousOffer(now unit.Instant) (offer, reach unit.Watts) {
 	c := d.continuous
-	if !d.meter.live(now) || c.reading.Unread || now.Sub(c.readAt) >= continuousReadingLasts || d.disk.Tallies.full() {
+	if !d.meter.live(now) || !c.measures(now) || d.disk.Tallies.full() {
 		return 0, 0
 	}
 	reach = min(max(c.reading.Reach, 0), d.lent())

@@ -266,6 +266,23 @@ func TestABatteryWhoseTalliesAreNotSavedStopsSellingAndKeepsThem(t *testing.T) {
 	}
 }
 
+// If the cluster's clock drifts, all homes set theirs within minutes. In a small fleet, two that skipped one second made it a gap.
+func TestADriftingClockLeavesNoGapInTheTrace(t *testing.T) {
+	for _, drift := range []unit.UTC{-1, 1} {
+		r := newLineRig(plan.FCRN)
+		from := r.offset.Add(time.Minute)
+		for range 3000 {
+			r.offset += drift
+			r.play(time.Second, 49_950)
+		}
+		for at := from; at < from.Add(48*time.Minute); at += 1000 {
+			if _, traced := r.traced[at]; !traced {
+				t.Errorf("with a drift of %d ms a second, the trace lacks %v", drift, at)
+			}
+		}
+	}
+}
+
 func TestTheLongestTraceAndTalliesFitARequest(t *testing.T) {
 	r := newLineRig(plan.FCRN)
 	r.config.Rating, r.config.Program, r.grant.TallyEvery = checkin.MaxWatts, string(bytes.Repeat([]byte{'x'}, 64)), time.Minute

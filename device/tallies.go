@@ -80,10 +80,18 @@ func (d *Device) noteRates(now unit.Instant) {
 
 // redate sets the ledger's clock by the cluster's, if the two have parted. A tally has one clock, so that ends it.
 func (d *Device) redate(now unit.Instant) {
-	l, told := &d.continuous.ledger, d.calendar.best.extrapolate(now)
-	if own := l.moment(now); !l.clock.known() || own.Era != told.Era || own.Time.Sub(told.Time).Abs() > told.uncertainty+driftAllowed {
-		l.clock, l.running = told, false
+	c, told := d.continuous, d.calendar.best.extrapolate(now)
+	l := &c.ledger
+	own := l.moment(now)
+	sameClock := l.clock.known() && own.Era == told.Era
+	if sameClock && own.Time.Sub(told.Time).Abs() <= told.uncertainty+driftAllowed {
+		return
 	}
+	// Drift parts them by under a second, so the one that the clock is set past has only just begun. It is no gap in the log.
+	if passed := told.Time - told.Time%1000; sameClock && passed == own.Time-own.Time%1000+1000 && c.measures(now) && c.plan.Watts > 0 {
+		c.trace.add(checkin.Moment{Era: told.Era, Time: passed}, &c.reading, c.plan.Watts)
+	}
+	l.clock, l.running = told, false
 }
 
 func (l *continuousLedger) moment(at unit.Instant) checkin.Moment {
@@ -98,7 +106,7 @@ func (d *Device) account(now unit.Instant) {
 		from, stale := l.moment(l.at), c.readAt.Add(continuousReadingLasts)
 		second := checkin.Moment{Era: from.Era, Time: from.Time - from.Time%1000 + 1000}
 		secondAt := l.clock.at.Add(second.Time.Sub(l.clock.Time))
-		to, measured := min(end, secondAt), !c.reading.Unread && l.at < stale
+		to, measured := min(end, secondAt), c.measures(l.at)
 		if measured {
 			to = min(to, stale)
 		}
