@@ -47,7 +47,7 @@ type Earnings struct {
 	TimeZone  string           `json:"time_zone"`
 	Days      []Earning        `json:"days" doc:"By day, region, product and currency. A device that moved between a region's shards has a row for each."`
 	Totals    []Earning        `json:"totals" doc:"By currency."`
-	Undivided bool             `json:"undivided,omitempty" doc:"Some of its region's revenue is in no home's earnings, since no offers are recorded for that time."`
+	Undivided bool             `json:"undivided,omitempty" doc:"Some of its region's revenue is in no home's earnings, since the offers of that time are not recorded, or are still coming in."`
 }
 
 // An Earning is a device's part of a [Revenue], after the aggregator's cut.

@@ -78,7 +78,7 @@ func (s session) showEarnings(name, region, month string) error {
 			caveats = append(caveats, d.Caveats...)
 		}
 		if explainCaveats(t, caveats); e.Undivided {
-			t.line("some of its region's revenue is in no home's earnings, since no offers are recorded for that time")
+			t.line("some of its region's revenue is in no home's earnings, since the offers of that time are not recorded, or are still coming in")
 		}
 	})
 }

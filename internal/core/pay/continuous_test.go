@@ -47,7 +47,7 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 		}
 		return rows, all
 	}
-	rows, all := revenue(at(200))
+	rows, _ := revenue(at(200))
 	if want := []string{"a nordic-fcr-n 750000 30.00 24.00 []", "b nordic-fcr-n 1125000 25.00 20.00 []", "c nordic-fcr-n 0   [undecided unpriced]", "c nordic-fcr-n 333333 10.00 8.00 [undecided]"}; !slices.Equal(rows, want) {
 		t.Errorf("the revenue is %q", rows)
 	}
@@ -62,10 +62,16 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 		o.From, o.To = at(15*n), at(15*n+15)
 		weights = append(weights, o)
 	}
-	d, got := all[0].Divide(weights), map[string]int64{}
-	d.Homes(weights, 2, func(place int, earned []Earning) { got[fmt.Sprint(place)] = earned[0].Minor })
-	d.Rest(func(_ *Line, payee string, minor int64) { got[payee] = minor })
-	if !maps.Equal(got, map[string]int64{"0": 600, "1": 1000, "undivided": 800, Aggregator: 600}) {
-		t.Errorf("the cents are %v", got)
+	for minutes, want := range map[int]map[string]int64{
+		200: {"0": 600, "1": 1000, "undivided": 800, Aggregator: 600},
+		100: {"0": 600, "1": 200, "undivided": 1600, Aggregator: 600}, // the first home may yet send its tally of the third
+	} {
+		_, all := revenue(at(minutes))
+		d, got := all[0].Divide(weights), map[string]int64{}
+		d.Homes(weights, 2, func(place int, earned []Earning) { got[fmt.Sprint(place)] = earned[0].Minor })
+		d.Rest(func(_ *Line, payee string, minor int64) { got[payee] = minor })
+		if !maps.Equal(got, want) {
+			t.Errorf("after %d minutes the cents are %v", minutes, got)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (t *Takings) Divide(offers []earnings.Offer) *Division {
 		}
 	}
 	for i, p := range t.pots {
-		if d.offered[i] < p.paid/100 {
+		if p.awaited || d.offered[i] < p.paid/100 { // the first home to send its tally would seem to have earned it all
 			d.offered[i] = 0
 		} else if unseen := p.held - seen[i]; unseen > max(p.held/10, portion(p.held, 2*int64(sliver), int64(p.To-p.From))) {
 			t.doubt(i)
@@ -141,7 +141,7 @@ func (d *Division) credits(offers []earnings.Offer, homes int) []credit {
 const Aggregator = "aggregator"
 
 // Rest visits what is left of each line once all homes have been given theirs: the aggregator's cut, what was earned
-// while no home is recorded as offering, and what rounding has left over, which may be less than nothing.
+// in a time whose offers are not recorded or not yet in, and what rounding has left over, which may be less than nothing.
 func (d *Division) Rest(visit func(l *Line, payee string, minor int64)) {
 	undivided := make([]big.Int, len(d.Lines))
 	for i, p := range d.pots {

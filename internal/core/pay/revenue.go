@@ -73,6 +73,8 @@ type pot struct {
 	sale sales.Sale
 	// held and paid are in watt-milliseconds.
 	held, paid int64
+	// awaited says that homes are still sending their tallies of it.
+	awaited bool
 	// nets has the homes' motes, by the place of their line.
 	nets map[int]*big.Int
 }
@@ -151,7 +153,7 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 					earned.add(currency, scale(c.motes, rate.Payable-own, lack.wattMillis), portion(rate.Payable-own, c.wattMillis, lack.wattMillis))
 				}
 			}
-			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, nil}, start, day, cmp.Or(s.continuous.String(), sale.Product.String()), earned, caveats)
+			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, r.awaits(start), nil}, start, day, cmp.Or(s.continuous.String(), sale.Product.String()), earned, caveats)
 		}
 	}
 	return all
@@ -192,10 +194,12 @@ func (r *Reckoning) lacking(s *stretch, prices till) map[pool]*lack {
 	return lacking
 }
 
+// awaits reports whether tallies are still due for the step that begins at a time.
+func (r *Reckoning) awaits(step unit.UTC) bool { return r.openFrom != 0 && step >= r.openFrom }
+
 // openIn says whether a statement that bears on a step may still change, or tallies may still come.
 func (r *Reckoning) openIn(step settlement.Span) Caveats {
-	awaited := r.openFrom != 0 && step.From >= r.openFrom
-	return flag(awaited || slices.ContainsFunc(eventsIn(r.events, step), func(c *fleet.Case) bool { return !c.Event.Closed }), Open)
+	return flag(r.awaits(step.From) || slices.ContainsFunc(eventsIn(r.events, step), func(c *fleet.Case) bool { return !c.Event.Closed }), Open)
 }
 
 // add takes the next stretch of a step.

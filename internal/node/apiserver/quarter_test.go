@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"prearm/api"
+	"prearm/internal/core/quarters"
 	"prearm/internal/sys/depth"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -148,6 +149,10 @@ func TestAContinuousProductIsLoggedScoredRecordedAndPaid(t *testing.T) {
 		if i < 0 || cents(revenue[i].Revenue) > 10000 || cents(revenue[i].Revenue) < 8700 || !slices.Contains(revenue[i].Caveats, "open") {
 			w.Fatalf("the revenue is %+v", revenue)
 		}
+		if early := must(w.Earnings(w.ctx, homes[0].ID, thisMonth())); len(early.Days) > 0 || !early.Undivided {
+			w.Errorf("while tallies are due, a home has earned %+v", early)
+		}
+		time.Sleep(time.Until(quarter.Add(quarters.Awaited + time.Second)))
 		got, day := w.earned(thisMonth(), []*home{homes[0].home, homes[1].home, homes[2].home}), " coast "+quarter.UTC().Format(time.DateOnly)+" EUR"
 		if whole := cents(revenue[i].Homes); got["coast-0"+day] != (4*whole+3)/6 || got["coast-1"+day] != (2*whole+3)/6 || got["coast-2"+day] != 0 {
 			w.Errorf("the homes earned %v of %d", got, whole)

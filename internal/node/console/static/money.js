@@ -29,7 +29,7 @@ export function earningsPanel(watch, follow, id) {
 
 function earningsTable({ days, totals, undivided }) {
   return [
-    undivided && el("p.note", "Some of its region’s revenue is in no home’s earnings, since no offers are recorded for that time."),
+    undivided && el("p.note", "Some of its region’s revenue is in no home’s earnings, since the offers of that time are not recorded, or are still coming in."),
     days.length === 0 ? el("p.quiet", "None.") : table(["Day", "<Region", "<Product", "Offered, kWh", "<Currency", "Earned", "<Caveats"],
       [...totals, ...days.toReversed()].map((e) => [e.day ?? "all", e.region ?? "all", e.product ?? "all", fixed(e.offered_wh / 1000, 1), e.currency ?? "–", e.amount ?? "–", caveats(e)])),
   ];
