@@ -152,6 +152,23 @@ A simulated home's, of 6.4 kWh, has a reach of 2.1 kW with nothing else sold, an
 
 A first bound on what the owner lends also counted charging against the offer for dips, which fell from 1,800 W to 1,647 W while the battery restored. It now bounds only the response.
 
+**Whose power a reading is.** One meter reads the line and a dip's response as one. The first runs had reports that lacked up to 5% of a home's energy.
+In one home's history the share rose twice in a dip, by over 200 W, and the inverter took 0.5 s each time. Its baseline had the line as commanded, so its response of 73 W read as nothing meanwhile, and its report lacked just those 73 J.
+Now a *trail* keeps the commands that the battery may still be obeying. A reading is placed at the nearest, or between two, and that command's parts say what is whose, in the report and in the log alike.
+
+| choice | what lost, and why |
+|---|---|
+| **A trail of commands, for batteries with a line** | Following the line's lag as a wish's is, which was our guess. That follows one step, and only against the response, since it is there to prevent too much credit. The line steps many times a second, either way. The log had a third rule, the range of the last 3 to 6 s, and the trail replaces it |
+| **The product was mended** | An allowance in the checker, which did not cover every case. A truth that took the line as commanded, under which the second checker broke `act` |
+| **A miss is shared by how far each product has moved since the offset was taken** | Counting all of it in both, as at first. With a gain of 96% and 1,800 W on the line, a response of 288 W was reported as 216 W. With 104% both were overpaid |
+
+With a share that steps by up to 2 kW every 15 s, a response of 200 W is credited exactly if the battery is 2.4 s or 9 s late. It is 0.1% short with 10 W of noise, and 0.3% if the battery also ramps (`TestASlowOrNoisyBatteryHasItsPowerSplitRightly`).
+The agent had the same fault, and reported 2,200 W of 3,000 W at a reading after its share rose. It shares the cure, on both sides.
+
+**Two fleets.** The one that answers rises hears nothing of a continuous plan, and need not. Every acknowledgement carries an offer that allows for all that the battery then holds, so whichever plan comes second is counted only as far as it fits.
+`TestNoWattOrWattHourIsPromisedTwice` draws 100 batteries, with fleets that change their wants, cross their replies and are cut off. At every tick, all that they count on must fit the power, the charge and the store. Each of four terms that we took out of the offers made it fail.
+It also found a fault. A held share for events stayed on offer with half a cushion more, so each grant raised the next offer by 120 W, until the line had 3 minutes of charge. The margin is now half a watt.
+
 **Prequalification.**
 
 | choice | what lost, and why |
@@ -161,16 +178,19 @@ A first bound on what the owner lends also counted charging against the offer fo
 | **In it, the log's baseline leaves out the restoring** | Reading that from telemetry, as for FCR-D. A fleet that answers only falls is told nothing of restoring downwards. The operators' formula is for the sum anyway |
 | **In it, each battery gives its share's part of one make-believe slice** | A make-believe store for each share, which we built first. Two fifths of the batteries got their shares only during the test, with stores that had drained unrestored. The fleet faded early, and was 33% from the formula |
 
-In `TestManagedBatteriesPassTheProgrammesOfFCRN`, 100 simulated homes with 15 kW passed the steps at 100.3 and 100.6%, stability at 0.96 against a least of 0.41, and performance at 0.50 of its bound. That was one run.
-**Its test of energy fails, and that is open.** Only the high half was played. It gave 25.1 minutes before fading, which passes, but was up to 13.0% from the formula before fading, against our limit of 6%, and 10.8% in it, against 10%.
-It gave 0.61 of its share where 0.56 was due, and from about the 34th minute 0.09 to 0.13 too little. We do not know why. The fleet began nearly full, so shares may have been withdrawn for want of true room: compare the log's `armed_w` first. One battery alone follows the formula, in `TestInADrillTheLineIsRestoredAndFadedAsFromTheThreshold`.
+In `TestManagedBatteriesPassTheProgrammesOfFCRN`, 100 simulated homes with 15 kW passed the steps at 100.1 and 100.4%, stability at 0.96 against a least of 0.41, and performance at 0.50 of its bound. That was one run.
+Both halves of its test of energy pass too. In three runs they gave 24.9 to 25.1 minutes before fading. The high half was within 1.0% of the formula. The low one, which is played second, was up to 5.4% from it before fading, against our limit of 6%, and we have not traced why. It took two fixes:
+
+- **The fleet was 13% from the formula.** It gave 0.61 of its share where 0.56 was due. We guessed that full batteries had withdrawn their shares, but the two halves were alike to 0.01, and all of the sale was held. About 15% of the batteries were restoring their true stores as the test began, and went on. That took the make-believe store under its other threshold, so both sides restored, and cancelled. A drill now begins with neither (`TestADrillForgetsThatTheTrueStoreWasBeingRestored`).
+- **The second half was played again and again, for a gap of one second.** A home sets its trace's clock once that is half a second from the cluster's, and half the time that skipped a second. The cluster's clock had drifted, so all homes did it within ten minutes, and two of 62 in one second make a gap. The home now traces the second that it passes (`TestADriftingClockLeavesNoGapInTheTrace`).
 
 **What it lacks.**
 
 - It has never run a real inverter, and the agent's tests of it are in virtual time, with a model battery.
 - While a battery follows the line, the agent seldom judges its speed in a dip, since its baseline has only just moved.
-- An inverter's error of gain on the line, which is saturated in a dip, is partly counted in that dip's report.
-- A fleet that answers rises is not told of a continuous plan's `room`. It sees only that the battery's offer has fallen.
+- While commands are changing, an error of gain cannot be told from a lag. It then goes to whichever product moved, up to the size of its last steps. No simulated fleet has such an error.
+- The operator of a fleet that answers rises sees that a battery's offer has fallen, and is not told that FCR-N is why.
+- `prequalify` compares the nodes' wall clocks with the meter's. Homes play by a shard's time, which follows its leader's monotonic clock, and may part from the wall clock by a second. If nothing steers that clock, a sine's phase can be out by as much. We saw that drift in virtual time, and no wrong verdict.
 - The test of energy has no columns for restoring or fading, and there is no programme for continental FCR.
 - With a day of tallies the agent's state may take two pages of flash at each renewal. That wear was not measured.
 
@@ -187,21 +207,18 @@ Both checkers read the same new records, and share no code. [The checker's page]
 **What the first runs found.**
 
 - Empty batteries blocked charged ones, so 70 homes held 57% of a small sale. The cluster's section has the fix.
-- The log showed 1,650 W from a share of 81 W. A reading's baseline was the commanded one, which the inverter had yet to reach. It is now the nearest of the recent ones (`TestALagBehindTheWishIsNoPartOfTheLine`). So for up to 6 s after any other step, an error on the line can pass for that step's lag.
-- When the line moves in a dip, an event's report can lack up to 4% of its home's energy. **This is not mended.** Our guess is that it lacks what the inverter still owed the line. An allowance for just that in the checker did not cover every case, and was taken out.
+- The log showed 1,650 W from a share of 81 W. A reading's baseline was the commanded one, which the inverter had yet to reach. The home's trail has the fix (`TestALagBehindTheWishIsNoPartOfTheLine`).
+- When the line moved in a dip, an event's report lacked up to 5% of its home's energy. That failed `TestTheScenarioOfFCRN`, and seeds 4 and 9 of `TestContinuousSchedules`. All three pass with the trail, and no checker was changed.
 - We first took 11 MB a day for this product's cost. That was a shard of 40 homes, in which any home with spare power for dips checks in every 2 s. In one of 400, a home that sells it uses **1.83 MB a day**, with IPv4 and UDP headers and without tallies (`TestFCRNTakesUnderTwoMegabytesADay`).
 
 | run, in virtual time | held | error | other figures |
 |---|---|---|---|
-| `scenarios/fcr-n.yaml` | 99.5% | 0.34% | plans at most 102.0%; 96.6% logged; records 0.4% under the true energy |
+| `scenarios/fcr-n.yaml` | 99.6% | 0.33% | plans at most 102.0%; 96.6% logged; records 0.3% under the true energy |
 | a restore in the sale's fourth minute | 100% | 0.21% | no record missing; 54% logged |
 
 **Open.**
 
 - **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
-- **`TestContinuousSchedules/4` fails**, on `energy` and `contained`. It sells continental FCR, whose line is still moving when FCR-D begins. Reports lack up to 4% of a home's energy, and the fleet was scored 9% low at one moment. We take that for the third finding above. **Seed 9 fails too**, on `energy`, and has not been looked into.
-  The simulator's truth counts the line as the inverter has followed it, and a device counts it as commanded. With a truth that did the same, the second checker broke `act` when a share rose in a dip. A likely cure is for `battery.Equipment` to follow the line's lag, as it does a wish's.
 - **Of its 100 seeds, only 1 to 4, 7, 9 and 10 have been played.** Five passed, of which 1 to 3 before the change to rooms. Only the first checker judged them.
-- **`TestTheScenarioOfFCRN` fails** on `energy`, in 22 cases, by the third finding above. Its FCR-D block also ended before the run did. That was changed, and it has not been played again.
 - The four planted bugs were run together, and each broke its own rule. They have not been run one by one.
 - The witness does not look for tallies on the disks. No run sells FCR-D downwards beside FCR-N, which needs two clusters on one battery. No run used real processes.
