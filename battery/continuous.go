@@ -112,7 +112,7 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 	}
 	_, line := m.lineDrawn(in)
 	r := device.ContinuousReading{
-		Draw: in.Draw - m.line.offset, Baseline: in.Draw - m.line.offset - line,
+		Draw: in.Draw - m.line.offset, Baseline: in.Draw - m.line.offset - line, Told: -o.Line,
 		Offer: in.lentBesideEvents(), Reach: in.Holdings[plan.Low].Lent,
 	}
 	if m.lineDrill.on { // the operators judge the line and its restoring as one

@@ -21,6 +21,8 @@ type ContinuousReading struct {
 	// Draw was measured, unless Unread. Baseline is what it would be without the continuous plan, with any event's response.
 	Draw, Baseline unit.Watts
 	Unread         bool
+	// Told is the setpoint that it was last commanded, if that is not always the newest. Near nominal the two can lie on either side of zero.
+	Told unit.Watts
 }
 
 // continuousReadingLasts is for how long a reading stands. The battery then offers nothing, and its time is unmeasured.

@@ -328,3 +328,19 @@ func TestOnlyTheLineFollowsItsTestAndOnlyWithinItsLimit(t *testing.T) {
 		}
 	}
 }
+
+// A battery is told of a small change only once a second. If the sensor's noise chose the way, what it gave meanwhile would cancel out.
+func TestATallyGoesByTheWayThatTheBatteryWasTold(t *testing.T) {
+	r := newLineRig(plan.FCRN)
+	r.play(5*time.Second, plan.Nominal)
+	r.reading.Told, r.reading.Draw = 90, r.reading.Baseline-90
+	for range 100 {
+		for _, f := range []unit.Millihertz{49_995, 50_005} {
+			r.run(250*time.Millisecond, f)
+			r.ObserveContinuous(r.now, r.reading)
+		}
+	}
+	if tally := r.UnsavedTallies()[0]; tally.Up != 5 || tally.Down != 0 {
+		t.Errorf("90 W for 50 s are tallied as %+v", tally)
+	}
+}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -66,9 +67,9 @@ func (d *Device) noteRates(now unit.Instant) {
 	m := checkin.Means{Offered: reach, Held: min(share, offer), OwedUp: max(owed, 0), OwedDown: max(-owed, 0)}
 	if gives := withinRange(c.reading.Baseline - c.reading.Draw); share > 0 {
 		m.Baseline, m.Error = c.reading.Baseline, withinRange(max(gives-owed, owed-gives))
-		if owed > 0 {
+		if way := cmp.Or(c.reading.Told, owed); way > 0 {
 			m.Up = gives
-		} else if owed < 0 {
+		} else if way < 0 {
 			m.Down = -gives
 		}
 	}

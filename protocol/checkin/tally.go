@@ -31,7 +31,7 @@ type Means struct {
 	Offered, Held unit.Watts
 	// OwedUp is what the line asked for below nominal, and OwedDown above it.
 	OwedUp, OwedDown unit.Watts
-	// Up and Down are what was delivered at those times, against the baseline. They are negative if it went the wrong way.
+	// Up and Down are what was delivered while it was told each, against the baseline. They are negative if it went the wrong way.
 	Up, Down unit.Watts
 	// Error is how far delivery was from what was owed, either way.
 	Error unit.Watts
