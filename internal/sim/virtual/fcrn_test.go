@@ -42,10 +42,10 @@ func TestContinuousSchedules(t *testing.T) {
 	})
 }
 
-// These failed for the same reason as schedule 4, which CI plays. Each takes half a minute.
-func TestContinuousSchedulesThatFailedAlike(t *testing.T) {
+// Each takes half a minute, so CI plays only one for each bug. Schedule 87 was the checker's mistake, and the rest failed as 4 did.
+func TestContinuousSchedulesThatOnceFailed(t *testing.T) {
 	depth.SkipUnlessAudit(t)
-	paths, err := filepath.Glob("testdata/alike/*.yaml")
+	paths, err := filepath.Glob("testdata/audited/*.yaml")
 	must(t, err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
