@@ -39,8 +39,8 @@ function availability(periods, now) {
     return [minute(from), share_source === "assumed" ? el("span.stale", `${sold}, assumed`) : sold, ...floor, revised];
   };
   return [
-    table(["Half hour from", `Contract, ${power.unit}`, "Mean floor", "Lowest floor", "Mean, of contract", "Revision"], periods.toReversed().map(row)),
-    el("p.note", "Time for which the floor was not recorded counts as zero. A figure falls only in a new revision."),
+    table(["Half hour from", `Contract, ${power.unit}`, "Mean armed", "Least armed", "Mean, of contract", "Revision"], periods.toReversed().map(row)),
+    el("p.note", "Time for which the armed power was not recorded counts as zero. A figure falls only in a new revision."),
   ];
 }
 

@@ -111,7 +111,7 @@ function deviceSummary(d, watch) {
     figures([
       ["State", d.state, "", TONES[d.state]], d.why && ["Offers nothing", el("span", { id: "why" }, d.why)],
       ["Rating", el("span", { id: "rating" }, kW(d.rating_w)), "kW"], ["Offer", kW(d.offer_w), "kW"],
-      ["Floor", kW(d.armed_w), "kW"], ["Ceiling", kW(d.ceiling_w), "kW"], ["Heard", ago(watch, d.heard)],
+      ["Armed", kW(d.armed_w), "kW"], ["Ceiling", kW(d.ceiling_w), "kW"], ["Heard", ago(watch, d.heard)],
     ]));
 }
 

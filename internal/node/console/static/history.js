@@ -65,7 +65,7 @@ export function historyPage({ watch, follow, argument }) {
   const watts = (title, lines) => plot({ ...shared, title, lines: stepped(lines), y: { text: (v) => `${fixed(v, power.digits)} ${power.unit}`, range: covering(0, 1) } });
   const contract = { label: "contract", tone: "faint", dashed: true };
   const plots = {
-    Reserve: watts("Reserve", [contract, { label: "lowest floor", tone: "bar" }, { label: "mean floor", tone: "bright", filled: true }]),
+    Reserve: watts("Reserve", [contract, { label: "least armed", tone: "bar" }, { label: "mean armed", tone: "bright", filled: true }]),
     Offer: watts("Offer", [contract, { label: "mean offer", tone: "bright", filled: true }]),
     Frequency: plot({ ...shared, title: "Frequency", lines: stepped([{ label: "lowest", tone: "active" }, { label: "highest", tone: "bar" }, { label: "mean", tone: "bright" }]), y: hertz }),
   };

@@ -57,8 +57,8 @@ const percentAxis = (low, high) => ({ text: (part) => `${fixed(part, 1)}%`, rang
 
 function trendPanel(watch) {
   const trend = plot({
-    title: "Floor and ceiling over the last five minutes",
-    lines: [{ label: "ceiling: might respond", tone: "bar" }, { label: "floor: surely armed", tone: "bright" }],
+    title: "Armed power and ceiling over the last five minutes",
+    lines: [{ label: "ceiling: might respond", tone: "bar" }, { label: "armed: surely will", tone: "bright" }],
     x: recently(watch),
     y: percentAxis(96, 107),
   });
@@ -84,7 +84,7 @@ function powerAt(watts, { trigger_hz, full_hz = deeper(trigger_hz, 0.3) }, hz) {
 function curvePanel({ capacity }) {
   const curve = plot({
     title: "What is armed at each frequency",
-    lines: [{ label: "contract", tone: "faint", dashed: true }, { label: "ceiling", tone: "bar" }, { label: "floor", tone: "bright", filled: true }],
+    lines: [{ label: "contract", tone: "faint", dashed: true }, { label: "ceiling", tone: "bar" }, { label: "armed", tone: "bright", filled: true }],
     x: { text: hertz.text, reversed: true },
     y: percentAxis(0, 105),
   });

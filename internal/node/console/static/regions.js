@@ -42,7 +42,7 @@ function shardTable({ shards }, cluster) {
   const power = powerScale(Math.max(...shards.map((shard) => shard.ordered_w)));
   const names = new Map(cluster?.nodes.map((node) => [node.id, node.name]));
   const leaders = new Map(cluster?.groups.map((group) => [group.id, names.get(group.leader)]));
-  return table(["Shard", "<Region", "<Leader", `Ordered, ${power.unit}`, "Floor", "Devices"], shards.map((shard) => [
+  return table(["Shard", "<Region", "<Leader", `Ordered, ${power.unit}`, "Armed", "Devices"], shards.map((shard) => [
     shard.id, shard.region, leaders.get(shard.id) ?? el("span.stale", UNKNOWN), power.text(shard.ordered_w),
     ...known(shard.heard, [power.text(shard.armed_w), count(shard.devices.enrolled)]),
   ]));

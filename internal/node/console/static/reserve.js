@@ -131,7 +131,7 @@ export function regionsPanel({ capacity }) {
     const power = powerScale(Math.max(...(capacity.value?.regions.map(sold) ?? [0])));
     date(node, capacity, `power in ${power.unit}`);
     show(body, capacity, ({ regions }) => table(
-      ["", "<Floor and ceiling against the share", "Covered", "Share", "Floor", "Ceiling", "Loans", "Devices", "Armed", "Fallback", "New plan", `Told of a ${rises() ? "rise" : "dip"}`],
+      ["", "<Armed power and ceiling against the share", "Covered", "Share", "Armed", "Ceiling", "Loans", "Devices", "With a part", "Fallback", "New plan", `Told of a ${rises() ? "rise" : "dip"}`],
       regions.map((region) => row(region, power))));
     fill(loans, capacity.value && describeLoans(capacity.value, power));
   }
