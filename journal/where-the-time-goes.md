@@ -135,3 +135,8 @@ To pass a node over is all or nothing, and the target compares a slow node only 
 The next step is to pass over only a node that is worse than none, or to give each a part by what it can carry. It needs a test that holds a mildly slow node to the cost of a sound one.
 
 We first guessed that the new code cost more for each packet, since its nodes spent 29% of their cores in it against 23%. The second run of 631aee1e spent 24 to 27%, and the variant 24 to 29%, so these runs do not show that.
+
+## Which verdicts are wrong
+
+No model has a tunnel that shares the node's processor, so only the same 28 machines can say what a sound node's readings are in a storm. The questions: what does each node read, ten times a second, of sound and of slow peers? And does a rule that is fitted to those readings end the loss?
+After that, at one commit: `busy` against 631aee1e, with a site lost, on 14 and 28 nodes, and `large` and `thousand`, none of which fits on one machine.
