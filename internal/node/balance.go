@@ -29,6 +29,8 @@ const (
 	slackTrips = 5
 	// recountInterval is how often a node adds up the homes by which it paces a storm.
 	recountInterval = time.Second
+	// A storm that keeps the nodes busy for less than longStorm is as short with one node fewer: the homes' lines set its length.
+	longStorm = time.Second
 )
 
 // A homePlan is the division of the homes that follows from a fleet config and who is absent or slow, and the load that it gives each node.
@@ -106,6 +108,12 @@ func (n *Node) comparePace(own storm.Pace) storm.Pace {
 func (n *Node) inStorm() bool {
 	g := n.openedGateway.Load()
 	return g != nil && g.InStorm()
+}
+
+// allNeeded reports whether storms are long enough for each node to shorten them.
+func (n *Node) allNeeded() bool {
+	plan := n.cachedHomePlan.Load()
+	return plan != nil && n.openedGateway.Load() != nil && storm.Length(n.machine().HomeCost(), plan.live.Mean, plan.live.Mean) >= longStorm
 }
 
 // crowded reports whether a storm needs this node's cores.

@@ -52,6 +52,8 @@ const (
 	peakTicks = 60
 	// A short storm is over before a queue can grow by the usual margins, so in a storm a link has this one.
 	stormMargin = 250 * time.Millisecond
+	// A node that was passed over for its processor is taken back once it is this far within the limit.
+	recoveryMargin = 150 * time.Millisecond
 	// A node that is late hears little, so it goes on believing that for lateTicks.
 	lateTicks = 30
 	// A peer's word counts for freshTicks.
@@ -128,6 +130,8 @@ type Readings struct {
 	Links           map[topology.NodeID]Link
 	// Storm says that the homes load every link in proportion. At other times one node may be given far more to carry.
 	Storm bool
+	// Needed says that the fleet is so large that its storms last longer for each node that is passed over.
+	Needed bool
 }
 
 // Note takes a tick's readings, and returns the nodes that are slow, by cause and then by id.
@@ -169,6 +173,8 @@ type limits struct {
 	of [causes]time.Duration
 	// A wait for a processor of over starved makes a node late at once. One that has been found slow stays so until it is under recovered.
 	starved, recovered time.Duration
+	// One of over strained may hold up its answers, so a needed node is not held for its link.
+	strained time.Duration
 }
 
 // limits goes by what the median node waits.
@@ -202,11 +208,15 @@ func (g *Gauge) limits(r Readings) (l limits) {
 	// A wait for a processor is a part of a second, so twice the usual may be more than any node can wait. Where
 	// the median swings, sound nodes take turns to be far above it for a moment.
 	margin := rules[Processor].margin
-	if len(waits[Processor]) == 1 { // it may be this node that has just started
+	l.strained = time.Second
+	switch {
+	case len(waits[Processor]) == 1: // it may be this node that has just started
 		margin = time.Second
+	case r.Needed: // a node is worth more than none while it keeps half of what the median node keeps
+		margin, l.strained = max(margin, (time.Second-usual[Processor])/2), usual[Processor]+recoveryMargin
 	}
 	g.strains[g.now%peakTicks] = usual[Processor]
-	l.of[Processor], l.recovered = usual[Processor]+margin, usual[Processor]+margin/2
+	l.of[Processor], l.recovered = usual[Processor]+margin, usual[Processor]+margin-recoveryMargin
 	l.starved = l.of[Processor] + slices.Max(g.strains[:])
 	return l
 }
@@ -220,12 +230,12 @@ func (g *Gauge) doubts(r Readings) (doubts []Verdict) {
 		if g.now < p.until[Processor] {
 			most[Processor] = limits.recovered
 		}
-		uneven := slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
+		explained := p.waits[Processor] > limits.strained || slices.ContainsFunc(returned, func(other *peer) bool { return other != p })
 		for cause := causes - 1; cause > None; cause-- {
 			rule := rules[cause]
 			switch {
 			case p.news[cause] == 0:
-			case p.waits[cause] <= most[cause] && (cause != Late || p.waits[Processor] <= limits.starved), cause == Network && uneven:
+			case p.waits[cause] <= most[cause] && (cause != Late || p.waits[Processor] <= limits.starved), cause == Network && explained:
 				p.streak[cause] = 0
 			default:
 				if p.streak[cause] += p.news[cause]; p.streak[cause] >= rule.readings {

@@ -26,6 +26,7 @@ type state struct {
 type cluster struct {
 	now    uint64
 	storm  bool
+	needed bool
 	states [nodes]state
 	broken map[[2]int]time.Duration // what one link adds
 	gauges [nodes]Gauge
@@ -55,7 +56,7 @@ func (c *cluster) run(ticks int) {
 	for range ticks {
 		c.now++
 		for i, s := range c.states {
-			r := Readings{Self: topology.NodeID(i), Processor: s.processor, Disk: s.disk, Storm: c.storm, Links: map[topology.NodeID]Link{}}
+			r := Readings{Self: topology.NodeID(i), Processor: s.processor, Disk: s.disk, Storm: c.storm, Needed: c.needed, Links: map[topology.NodeID]Link{}}
 			for peer := range nodes {
 				if peer != i {
 					c.ping(i, peer)
@@ -91,6 +92,19 @@ func TestOnlyANodeThatWaitsFarLongerThanTheOthersIsSlow(t *testing.T) {
 		"its link is full":         {func(c *cluster) { c.spell(state{queue: time.Second}, 5, 3) }, []Verdict{{3, Network}, {3, Late}}},
 		"it waits for a processor": {func(c *cluster) { c.spell(state{processor: 600 * ms}, 20, 3) }, []Verdict{{3, Processor}, {3, Late}}},
 		"it does so for a moment":  {func(c *cluster) { c.spell(state{processor: 600 * ms}, 10, 3) }, []Verdict{{3, Late}}},
+		"it is needed, and keeps over half of its processor": {func(c *cluster) {
+			c.needed = true
+			c.spell(state{processor: 450 * ms}, 100, 3)
+		}, nil},
+		"it is needed, and keeps under half": {func(c *cluster) {
+			c.needed = true
+			c.spell(state{processor: 550 * ms}, 20, 3)
+		}, []Verdict{{3, Processor}, {3, Late}}},
+		"its processor holds up its answers": {func(c *cluster) {
+			c.needed, c.storm = true, true
+			c.spell(state{processor: 400 * ms}, 5, 3)
+			c.spell(state{processor: 400 * ms, queue: 600 * ms}, 5, 3)
+		}, []Verdict{{3, Late}}},
 		"one burst fills its link": {func(c *cluster) {
 			c.spell(state{silent: true}, 20, 3)
 			c.spell(state{queue: time.Second}, 1, 3)
@@ -158,6 +172,17 @@ func TestALateNodeIsPassedOverAtOnceAndOnlyWhileItIsLate(t *testing.T) {
 	}
 	if c.run(15); len(c.slow[0]) > 0 {
 		t.Errorf("1.5 s after it answered, the verdicts are %v", c.slow[0])
+	}
+}
+
+func TestANeededNodeIsTakenBackThoughItStillLosesAThirdOfItsProcessor(t *testing.T) {
+	c := newCluster()
+	c.needed = true
+	if c.spell(state{processor: 700 * ms}, 30, 3); len(c.slow[0]) != 1 {
+		t.Fatalf("the verdicts are %v", c.slow[0])
+	}
+	if c.spell(state{processor: 333 * ms}, 110, 3); len(c.slow[0]) > 0 {
+		t.Errorf("11 s later the verdicts are %v", c.slow[0])
 	}
 }
 

@@ -21,7 +21,7 @@ type slowNodes struct{ passedOver, named []SlowNode }
 // checkPace gives the node's gauge one tick's readings.
 func (h *Host) checkPace() {
 	r := laggard.Readings{Self: h.self, Processor: time.Duration(h.starved.Load()), Disk: h.disk.lag(), Links: map[NodeID]laggard.Link{}}
-	r.Storm = h.InStorm != nil && h.InStorm()
+	r.Storm, r.Needed = h.InStorm != nil && h.InStorm(), h.Needed != nil && h.Needed()
 	for _, id := range h.ring() {
 		r.Links[id] = h.Mesh.Lag(id)
 	}

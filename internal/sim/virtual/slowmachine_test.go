@@ -106,6 +106,23 @@ func TestASlowMachineIsNamedAndCostsLittleMoreThanADeadOneInItsFirstStorm(t *tes
 	}
 }
 
+// If both are passed over, five nodes do the work of seven.
+func TestMachinesThatAreALittleSlowKeepTheirHomesAndCostLittleMoreThanSoundOnes(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	sound, warnings := withDeadNode(1, 7, 0, 5*time.Second), map[api.Warning]bool{}
+	s, f := *sound, sound.Faults[0]
+	f.Do, f.Share, f.Node = scenario.Starve, 0.33, scenario.Targets{scenario.Number(2), scenario.Number(3)}
+	s.Name, s.Faults, sound.Faults = brief+"-mildly-slow", []scenario.Fault{f}, nil
+	cost, o := play(t, sound, crash).worstStorm(), play(t, &s, crash, gatherWarnings(0, f.Until(), warnings))
+	t.Logf("the worst storm took %.0f ms, and %.0f on sound machines", o.worstStorm(), cost)
+	o.demand(t, o.worstStorm() <= 1.15*cost, "that is over 15%% more")
+	o.demand(t, o.LapsedDevices == 0, "%d leases lapsed", o.LapsedDevices)
+	for warning := range warnings {
+		o.demand(t, warning.Code != "node_slow", "it was said: %s", warning.Message)
+	}
+}
+
 // TestSlowMachineSchedules leaves one machine from 2 to 70% of each of the three in turn. Half of the time that begins within a storm.
 func TestSlowMachineSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
