@@ -122,5 +122,5 @@ type Holder struct {
 	Held      int64            `json:"held_ws" doc:"In watt-seconds, by looks 20 s apart."`
 	Payable   *int64           `json:"payable_ws,omitempty" doc:"As much of that as was payable, by the sale and the pay factor at each look. Earlier versions leave it out."`
 	Undecided int64            `json:"undecided_ws" doc:"As much of it as lies in hours whose pay is not known."`
-	Estimated bool             `json:"estimated,omitempty" doc:"Some of it is paid at the mean of several hours, since the books do not say in which it was held."`
+	Estimated bool             `json:"estimated,omitempty" doc:"Some of it was held in an hour whose pay is estimated, or is paid at the mean of several hours, since the books do not say in which it was held."`
 }

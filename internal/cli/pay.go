@@ -142,7 +142,7 @@ func printDoubts(t table, m *api.Month, homes map[string]pay.Homes) {
 		}
 	}
 	if estimated > 0 {
-		t.line("\npay is estimated for %d of the homes, at the mean of several hours, since the books do not say in which they held power", estimated)
+		t.line("\npay is estimated for %d of the homes: they held power in an hour whose pay is estimated, or the books do not say in which hours they did", estimated)
 	}
 }
 

@@ -13,5 +13,5 @@ Fixed. Every sale in [the ledger](../ledger-of-sales.md) carries a cover, so the
 - **Saying so.** The conversion notes when covers were first recorded, or else its own time. A sale before that has `CoverAssumed`, and so has a declared one that takes its cover from another time.
   It is no part of a row: the same contract, set again after the upgrade, would then have counted as a change, and prolonged a restore's doubt.
   Marking every such hour would have marked every old month. So `pay` works out each region's cover with the assumed limits at their least and their most, and marks the hour if those differ by a watt-hour.
-  That also marks a region whose own limit is known, if it shares a shortfall with one whose limit is not. The homes' rows are not marked.
+  That also marks a region whose own limit is known, if it shares a shortfall with one whose limit is not. A home is marked if it held anything in such an hour, or in one whose held power is estimated (`earnings.TestAHomesPayIsEstimatedIfItsHoursIs`).
   `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover`, `fleet.TestACoverThatWasNotRecordedIsAssumedUntilItIsDeclared` and `cli.TestPaySaysThatACoverIsAssumed` show it.

@@ -21,6 +21,8 @@ type Rate struct {
 	Held, Payable int64
 	// Undecided says that its pay is not known.
 	Undecided bool
+	// Estimated says that its hour's pay is, and so that of every home that held anything then.
+	Estimated bool `json:",omitempty"`
 }
 
 // Rates follow each other with no gap.
@@ -31,6 +33,8 @@ type worth struct {
 	held, payable, undecided float64
 	// swing is how far the rate strayed from its mean, on average. Nothing says when a home held its part of that time.
 	swing float64
+	// estimated says that some of it was held at a rate that is.
+	estimated bool
 }
 
 // mostSwing is as far as the looks at an hour's edges move it. The pay of a tally that swings further is estimated.
@@ -51,6 +55,7 @@ func (rates Rates) worthOf(from, to unit.UTC) worth {
 		if r.Undecided {
 			sum.undecided += part * float64(r.Held)
 		}
+		sum.estimated = sum.estimated || r.Estimated
 	}
 	if sum.held <= 0 {
 		return worth{}
@@ -58,7 +63,7 @@ func (rates Rates) worthOf(from, to unit.UTC) worth {
 	for _, r := range rates {
 		sum.swing += common(r) / float64(r.To-r.From) * math.Abs(float64(r.Payable)-float64(r.Held)*sum.payable/sum.held)
 	}
-	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held, sum.swing / sum.held}
+	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held, sum.swing / sum.held, sum.estimated}
 }
 
 // A HeldQuery asks for a page of homes, from a position in the roster on.
@@ -74,7 +79,7 @@ type Holder struct {
 	ID                         checkin.DeviceID
 	Name                       string
 	Joules, Payable, Undecided int64
-	// Estimated says that some of it is paid at the mean of several rates.
+	// Estimated says that some of it is paid at the mean of several rates, or at one that is estimated.
 	Estimated bool `json:",omitempty"`
 }
 
@@ -145,7 +150,7 @@ func (h *HeldSum) add(ts tallies) {
 		}
 		for i, joules := range t.joules(len(h.worths)) {
 			sum, j := &h.worths[i], float64(joules)
-			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided, sum.swing + j*w.swing}
+			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided, sum.swing + j*w.swing, sum.estimated || w.estimated}
 		}
 	}
 }
@@ -160,7 +165,7 @@ func (h *HeldSum) Holders(members *roster.Roster) (page Holders) {
 			break
 		}
 		if w := h.worths[i]; whole(w.held) > 0 && !members.Disowned(i) {
-			page.Homes = append(page.Homes, Holder{members.ID(i), members.Name(i), whole(w.held), whole(w.payable), whole(w.undecided), w.swing > 0})
+			page.Homes = append(page.Homes, Holder{members.ID(i), members.Name(i), whole(w.held), whole(w.payable), whole(w.undecided), w.swing > 0 || w.estimated})
 		}
 	}
 	return page

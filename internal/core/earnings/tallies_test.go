@@ -112,6 +112,20 @@ func TestAHomesPayIsSaidToBeEstimatedIfItsTallySpansSeveralRates(t *testing.T) {
 	}
 }
 
+// B755. Each home held power in one hour, and the first hour's pay rests on an assumed cover.
+func TestAHomesPayIsEstimatedIfItsHoursIs(t *testing.T) {
+	hour := func(n time.Duration) checkin.Moment { return checkin.Moment{Time: newYear.Add(n * time.Hour)} }
+	rates := Rates{{From: hour(0).Time, To: hour(1).Time, Held: 1000, Payable: 1000, Estimated: true}, {From: hour(1).Time, To: hour(2).Time, Held: 1000, Payable: 1000}}
+	sum := HeldSum{query: HeldQuery{Rates: rates}, times: new(timeline.Timeline).Map(timeline.Evidence{TrustWall: true}), worths: make([]worth, 2)}
+	sum.add(tallies{{from: hour(0), to: hour(1), packed: Pack([]int64{100, 0})}, {from: hour(1), to: hour(2), packed: Pack([]int64{0, 100})}})
+	s := new(fixture)
+	s.roster.Add(roster.Member{Applicant: roster.Applicant{ID: 1}})
+	s.roster.Add(roster.Member{Applicant: roster.Applicant{ID: 2}})
+	if homes := sum.Holders(&s.roster).Homes; len(homes) != 2 || !homes[0].Estimated || homes[1].Estimated {
+		t.Errorf("the homes are %+v", homes)
+	}
+}
+
 // A fixture has the parts of a shard that earnings read.
 type fixture struct {
 	looks  Record

@@ -90,6 +90,9 @@ func (all stretches) hour(region int, name string, events []*fleet.Case) (api.Re
 	}
 	if payKnown {
 		row.Payable, row.CoverAssumed = new(payable/millisPerHour), doubt >= millisPerHour
+		for i := range rates {
+			rates[i].Estimated = row.CoverAssumed || row.Estimated
+		}
 		return row, rates
 	}
 	for i := range rates {

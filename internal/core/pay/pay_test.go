@@ -238,9 +238,10 @@ func TestAnHourSaysIfItsPayDependsOnAnAssumedCover(t *testing.T) {
 		for i, watts := range c.held {
 			floors[shard.ID(i+1)] = []availability.PeriodFloor{{From: start, WattMillis: watts * availability.Period.Milliseconds()}}
 		}
-		for i, h := range Month(settlement.Span{From: start, To: minute(30)}, regions, &fleet.Month{Sales: []sales.Stretch{sale}}, floors).Hours {
-			if h.CoverAssumed != c.want[i] {
-				t.Errorf("%s: the hour is %+v", name, h)
+		month := Month(settlement.Span{From: start, To: minute(30)}, regions, &fleet.Month{Sales: []sales.Stretch{sale}}, floors)
+		for i, h := range month.Hours {
+			if rate := month.Rates[h.Region][0]; h.CoverAssumed != c.want[i] || rate.Estimated != c.want[i] {
+				t.Errorf("%s: the hour is %+v, and its homes' rate %+v", name, h, rate)
 			}
 		}
 	}
