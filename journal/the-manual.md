@@ -255,6 +255,7 @@ So the remaining 30,000 words will not come from editing. Beyond those moves, th
 | `nordic-fcr-d-up` | The dip settles, at 17,700 J. But the charger of step 7 offers nothing, since the product takes only batteries |
 | **`nordic-fcr-d-up-static`** | Chosen. 22,100 J, the charger offers its 7 kW, and every hidden check stays as it was |
 
-The second tutorial sells `nordic-fcr-d-up`, and 141 of its 600 homes deliver. Its batteries' records can say `late`, since frequency takes a second to fall and that caveat allows 1 s under any product. The page explains it.
+The second tutorial sells `nordic-fcr-d-up`, and 141 of its 600 homes deliver. Its batteries' records said `late`, since frequency takes a second to fall and that caveat allowed 1 s under any product. It now goes by the region's product (`settlement.TestLateGoesByTheRegionsProduct`).
+That alone would not do on a line: a battery that lags by 0.3 s shows 90% of a steadily rising demand only after 3 s. So a line is late only if it had given nothing in time. The cost is that one which starts in time and then ramps too slowly has no caveat, only its `to_full_ms`.
 
 **Left from the trial's ten places.** The armed power still has three labels: `ARMED` in the status, `Floor` in the console, and `held` in telemetry and pay. The monitoring guide names them together, but one name needs a change to the console, whose `Armed` counts devices. Nobody new has followed the changed tutorials.

@@ -146,6 +146,8 @@ func (s session) showEvents(events []api.Event) error {
 	return s.show(events, func(t table) { printEvents(t, events) })
 }
 
+const datedByAFastClock = "it is dated by a clock so far ahead of the meter's later one; if that one is right, use prearm meter import --replace"
+
 func printEvents(t table, events []api.Event) {
 	extreme := "NADIR HZ"
 	if len(events) > 0 && plan.SideOf(unit.FromHz(events[0].Nadir)) == plan.High {
@@ -158,6 +160,11 @@ func printEvents(t table, events []api.Event) {
 			t.row(append(cells, st.Revision, st.Records, st.Missing)...)
 		} else {
 			t.row(append(cells, "-", "-", "-")...)
+		}
+	}
+	for _, e := range events {
+		if e.Late > 0 {
+			t.line("event %d MAY BE %.1f s LATE: %s", e.ID, e.Late, datedByAFastClock)
 		}
 	}
 }

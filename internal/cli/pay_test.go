@@ -74,7 +74,11 @@ func TestPaySaysThatACoverIsAssumed(t *testing.T) {
 
 // B1493.
 func TestAStatementSaysThatItMayBeLate(t *testing.T) {
-	o := operatorOfAStandIn(t, map[string]string{"/v1/events/1/statements": `[{"event": 1, "revision": 1, "clock": "measured", "maybe_late_s": 20}]`})
+	o := operatorOfAStandIn(t, map[string]string{
+		"/v1/events/1/statements": `[{"event": 1, "revision": 1, "clock": "measured", "maybe_late_s": 20}]`,
+		"/v1/events":              `[{"id": 2, "state": "closed", "nadir_hz": 49.6, "maybe_late_s": 20}]`,
+	})
+	o.types("events", command.ExitOK, "event 2 MAY BE 20.0 s LATE")
 	o.types("settle 1 --revision 1", command.ExitOK, "MAY BE 20.0 s LATE", "meter import --replace")
 }
 

@@ -106,10 +106,38 @@ func (r Record) caveats(revision *Revision) (words []string) {
 		words = append(words, "too_many_reports")
 	}
 	// A revision from before the upgrade keeps its bytes.
-	if revision.Stored == nil && slices.ContainsFunc(r.Reports, func(p *checkin.Report) bool { return p.ToFull > time.Second }) {
+	if revision.Stored == nil && slices.ContainsFunc(r.Reports, revision.late) {
 		words = append(words, "late")
 	}
 	return words
+}
+
+// late reports whether a response took longer than its product allows. What a line asks for goes on rising while frequency falls,
+// so that a prompt battery may show 90% of it only at the nadir. A line is surely late only if it had given nothing by then.
+func (r *Revision) late(p *checkin.Report) bool {
+	due := max(r.Due, checkin.Prompt)
+	if p.ToFull <= due || p.Curve.Shape != plan.Line {
+		return p.ToFull > due
+	}
+	first := slices.IndexFunc(p.Power, func(b checkin.Breakpoint) bool { return b.Watts > 0 })
+	return p.Curve.Rules.Trigger() >= r.Event.Band.Trigger() && first >= 0 && p.Power[first].After > due
+}
+
+// DueIn returns [Revision.Due] for a region. If its product had changed, a plan of either may have answered, so the longer time counts.
+func (r *Revision) DueIn(region string) (due time.Duration) {
+	for _, part := range r.Terms.Parts {
+		if part.Regions != nil && !slices.Contains(part.Regions, region) {
+			continue
+		}
+		for _, step := range part.Steps {
+			for _, duty := range step.Duties {
+				if within := duty.Product.FullWithin(); within > checkin.Prompt {
+					due = max(due, within)
+				}
+			}
+		}
+	}
+	return due
 }
 
 // limitNotes cuts a report's notes to what its other figures and its device's rating allow (promise 8).

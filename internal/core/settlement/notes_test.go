@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"prearm/internal/core/roster"
+	"prearm/internal/core/sales"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
@@ -127,6 +128,36 @@ func TestARecordSaysThatItsResponseWasLate(t *testing.T) {
 	for want, revision := range map[string]*Revision{"late": {Event: theDip}, "": {Event: theDip, Stored: new(Stored)}} {
 		if rows := new(Sheet).Rows(revision, "north", fold(x.Extract), plan.Low); rows[0].Caveats != "" || rows[1].Caveats != want {
 			t.Errorf("the caveats are %q and %q, want none and %q", rows[0].Caveats, rows[1].Caveats, want)
+		}
+	}
+}
+
+func TestLateGoesByTheRegionsProduct(t *testing.T) {
+	const ms = time.Millisecond
+	sold := func(p contract.Product, regions ...string) sales.Part {
+		return sales.Part{Regions: regions, Steps: []sales.Step{{Duties: []sales.Duty{{Product: p}}}}}
+	}
+	revision := Revision{Event: theDip, Terms: sales.Terms{Parts: []sales.Part{
+		sold(contract.Static, "static"), sold(contract.Droop, "droop"), sold(contract.NordicFFR, "ffr"), sold(contract.FCRDUp, "fcr-d"),
+	}}}
+	for _, c := range []struct {
+		region        string
+		shape         plan.Shape
+		first, toFull time.Duration
+		late          bool
+	}{
+		{"static", plan.Step, 200 * ms, 1001 * ms, true},
+		{"ffr", plan.Step, 200 * ms, 1300 * ms, false},
+		{"ffr", plan.Step, 200 * ms, 1301 * ms, true},
+		{"fcr-d", plan.Line, 2000 * ms, 2500 * ms, false},
+		{"fcr-d", plan.Line, 7600 * ms, 7600 * ms, true},
+		{"droop", plan.Line, 300 * ms, 3000 * ms, false}, // frequency fell slowly
+		{"droop", plan.Line, 1100 * ms, 3000 * ms, true},
+	} {
+		revision.Due = revision.DueIn(c.region)
+		report := checkin.Report{Curve: plan.Curve{Shape: c.shape}, ToFull: c.toFull, Power: []checkin.Breakpoint{{After: c.first / 2}, {After: c.first, Watts: 100}}}
+		if revision.late(&report) != c.late {
+			t.Errorf("%+v is judged otherwise", c)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package settlement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"prearm/internal/core/timeline"
 	"prearm/protocol/unit"
@@ -58,19 +57,6 @@ func (m *Meter) Moved(run timeline.RunID, samples Trace, trips []timeline.Tie, n
 		return meeting(m.Events, s.span)
 	}
 	return nil
-}
-
-// Late returns how much later the trace has an event's start than its meter dated it, or zero if they are alike.
-// The trace then still keeps to an earlier clock, as when it could not be set back. One of the two is wrong.
-func (m *Meter) Late(e Event) (late time.Duration) {
-	start := Span{e.Start, e.Crossing}
-	from, to := bounds(m.Runs, start, Run.span)
-	for _, r := range m.Runs[from:to] {
-		if moved := time.Duration(r.Moved) * time.Millisecond; moved > alike && r.meets(start) && len(outside([]Span{start}, m.Replaced)) > 0 {
-			late = max(late, moved)
-		}
-	}
-	return late
 }
 
 // apply moves the samples, and the stays with them so that events keep their ids. The clock is the one that was set.
