@@ -137,12 +137,24 @@ A dip gets *P* + *F* in the first world, and *P* in the second. Full pay needs *
 
 That takes *P* to be exact. But a home can stop at any moment, and its place is filled a round trip later at best. Add a third world: the lapsed homes have no power, and homes with *d* stop just before the dip.
 The 97% then needs *P* − *d* ≥ 97, so *F* ≤ 6 − *d*. And plans move one home at a time, so they rest anywhere in a band, which must fit as well. The last half point is those two: 0.1 for homes that stop, and a band of 0.4.
-They are our figures, and no theorem fixes them. But some such room is needed, and to give it up only turns lost pay into a broken promise. So our limit is 5.5.
+They are our figures, and no theorem fixes them. What is proved is the exchange: a rule that pays in full beside *F* leaves at most 6 − *F* for stops and for its band. So each tenth by which the limit rose would lose pay, and the 97%, in a world where it is now kept. Our limit is 5.5.
 
 **Loads.** We first let only batteries make way, so that a region of loads lost pay from 3%. A second reader saw that nothing forced that. Loads now make way too, if the largest fits between the marks, which is 0.3% of the shard's budget:
 2.4 MW for cars of 7 kW. In `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks`, with fallbacks of 4.9% and no battery, a dip got 103.6% before, and now stays within 103%.
 
 A larger load *g* is both the least step and the least that can stop, so the third world has *d* = *g*. Whole loads may also have no sum from 97 + *g* to 103 − *F*, unless that range is *g* wide. So only *F* ≤ 6 − 2*g* can be sure for all such fleets, which is 3 for loads of 1.5%.
+The product at first fell short of that bound, and loads of over 0.3% made no way at all. They now do, by *F* + *g*, up to a size of 0.75% (`shard.TestLargerLoadsMakeWayForLapsedHomesFallbacks`).
+The table has the least that plans gave, and the most that they gave with the fallbacks, in percent of the contract. It is of loads alone, for two minutes of a long cut, with two seeds.
+
+| *g* | *F* | before | if loads of that size make way | |
+|---|---|---|---|---|
+| 0.47 | 4.1 | 98.6 to **103.1** | 98.0 to 102.3 | they now do |
+| 0.47 | 4.8 | 98.5 to **103.8** | 97.5 to 102.5 | |
+| 0.78 | 4.0 | 98.1 to 102.5 | 97.8 to 101.9 | they do not |
+| 0.78 | 4.7, which is past the bound | 98.1 to **103.1** | 97.3 to 102.1 | |
+| 1.17 | 4.2, likewise | 97.3 to 101.7 | 97.0 to 101.5 | |
+
+We first let every load make way that the bound allows. But larger ones already rest low, for their margin, and were paid in full as far as the bound. Lowering them only took the reserve to the edge of its promise.
 We do not search for a sum that happens to fit, so a shard of a few hundred kilowatts of loads may lose pay where a lucky choice would not have.
 
 `fallbacks_beside_plans` goes by what is truly planned, and so warns of all these. Smaller fallbacks would end the fault, but they are the operator's choice of what the grid gets when every node is lost.

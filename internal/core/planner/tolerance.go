@@ -31,6 +31,17 @@ func MostSpill(budget unit.Watts) unit.Watts {
 // FinestBand returns the least distance between the low mark and the high, beside a spill. A larger load could step over both.
 func FinestBand(budget unit.Watts) unit.Watts { return budget * (restsWithin + Aim - low) / 1000 }
 
+// SpillForLoads returns the [Budget.Spill] by which loads that are larger than that make way for some watts, or zero if they cannot be sure to.
+// Their sum rests up to one load over the marks, and must keep its 97% when another stops. Loads of over three quarters of
+// a percent rest that low already, for their margin.
+func SpillForLoads(watts, largest, budget unit.Watts) unit.Watts {
+	most := MostSpill(budget) - largest
+	if 4*largest > budget.Percent(3) || watts+largest > most+FinestBand(budget) {
+		return 0
+	}
+	return min(watts+largest, most)
+}
+
 // RoomForFallbacks returns the most of them beside which a dip is paid in full.
 func RoomForFallbacks(p contract.Product, budget unit.Watts) unit.Watts {
 	return MostSpill(budget) + Tolerated(p, budget) - budget.Percent(high)

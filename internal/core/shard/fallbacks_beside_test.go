@@ -10,10 +10,15 @@ import (
 )
 
 // B1301. No battery offers anything. Half of the contract is cut off, and its homes may have power or none.
-func TestSmallLoadsMakeWayForLapsedHomesFallbacks(t *testing.T) {
+func TestSmallLoadsMakeWayForLapsedHomesFallbacks(t *testing.T) { loadsMakeWay(t, 2000) }
+
+// Each car is half a percent of the contract, which is too large for the marks.
+func TestLargerLoadsMakeWayForLapsedHomesFallbacks(t *testing.T) { loadsMakeWay(t, 1000) }
+
+func loadsMakeWay(t *testing.T, homes int) {
 	terms := static
 	terms.Lease, terms.CheckIn = 30*time.Second, 5*time.Second
-	w := newWorld(t, 1, terms, 2000, 2000)
+	w := newWorld(t, 1, terms, homes, homes)
 	north, south := w.regions[0], w.regions[1]
 	for _, r := range w.regions {
 		for _, h := range r.homes {

@@ -82,7 +82,7 @@ func (s *Shard) hearSpill(neighbours []Neighbour) (sum othersSpill) {
 }
 
 // spilt returns [planner.Budget.Spill]. The buyer scores all of a product together, so each of its shards makes way for
-// the same part of the fallbacks, and none comes nearer to its 97% than it must. Loads give way only if each is small enough.
+// the same part of the fallbacks, and none comes nearer to its 97% than it must. Loads give way where batteries cannot.
 // A shard that awaits its share has had the room kept from it already.
 func (s *Shard) spilt(target unit.Watts) unit.Watts {
 	l, others := &s.ledger, s.loans.spill
@@ -90,11 +90,15 @@ func (s *Shard) spilt(target unit.Watts) unit.Watts {
 		return 0
 	}
 	fallbacks := handover.Portion(s.doubled()+others.doubled, target, max(target, s.assignment.Share+others.shares))
-	pliant := l.Planned.Total
-	if s.roster.Largest() > planner.FinestBand(target) {
-		pliant -= l.PlannedSwitched
+	spill, largest := min(fallbacks+others.lenders, planner.MostSpill(target)), s.roster.Largest()
+	if largest <= planner.FinestBand(target) {
+		return min(spill, l.Planned.Total/2)
 	}
-	return min(fallbacks+others.lenders, planner.MostSpill(target), pliant/2)
+	byBatteries := (l.Planned.Total - l.PlannedSwitched) / 2
+	if byBatteries >= spill || fallbacks == 0 {
+		return min(spill, byBatteries)
+	}
+	return max(byBatteries, min(planner.SpillForLoads(spill, largest, target), l.Planned.Total/2))
 }
 
 // yields reports whether others wait for responses of this shard that give more than the buyer tolerates of its share.
