@@ -1,7 +1,7 @@
 # The wrong answers that were known at 631aee1e
 
 We listed every known bug of release 0.2.0 that lost data or gave a wrong answer. The aim was to mend each, to say so where the truth cannot be known, and to shut out old agents where they are wrong.
-Of the 110 here, 66 are mended, 37 are said, 3 are partly open, 3 are shut out, and one was not reproduced. The last ten were found meanwhile.
+Of the 110 here, 66 are mended, 39 are said, one is partly open, 3 are shut out, and one was not reproduced. The last ten were found meanwhile.
 The [limits](../docs/limits.md) and the [known issues](../docs/known-issues.md) describe what is left for users.
 
 - *Mended* means that the listed case now gives the right answer. The last column may still have a cost or a limit.
@@ -10,7 +10,7 @@ The [limits](../docs/limits.md) and the [known issues](../docs/known-issues.md) 
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
 A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and none is marked as expected to fail. That reader ran none of them.
-That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows were rewritten afterwards, and [another reader corrected them](bugs/checker.md#five-arguments-that-no-fix-exists). S10's was rewritten too, and has had no second reader.
+That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows were rewritten afterwards, and [another reader corrected them](bugs/checker.md#five-arguments-that-no-fix-exists). S10's was rewritten too, and later those of B755, B1493, B1301 and C770. They have had no second reader.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -21,7 +21,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1495](bugs/B1495-spent-homes-owe-the-next-product.md) | A change of product in a long dip lost all pay | said | `virtual.TestADipThatOutlastsATimedProductIsPaidInFull`, `reserve.TestATurnToALongerProductDoesNotCountOnEarlierAgents`, `reserve.TestALongerSustainTimeIsATurn`, `reserve.TestABookedTurnThatNeedsEarlierAgentsIsWarnedOf`, `apiserver.TestACancellationThatMakesATurnDoesNotCountOnEarlierAgents` | Mended for new agents. Those of 0.2.0 and earlier keep their shares. A sale, a cancellation or a longer sustain time that needs them is refused, by an estimate from their number, and a booked turn says `turn_needs_upgrade`. No dip was played across a turn with a few of them |
 | [B1348](bugs/B1348-a-short-sustain-is-paid-as-the-declared-one.md) | Time armed for one minute was paid as fifteen | mended | `fleet.TestShardsAreAskedAboutADeclaredSustainTime` | |
 | [O402](bugs/O402-no-pay-after-an-upgrade.md) | Hours with only a fleet's total were unpaid | said | `pay.TestAnHourIsPaidThoughOnlyTheFleetsTotalWasRecorded`, `pay.TestAnHourOfSeveralRegionsWithOnlyATotalHasNoPay`, `cli.TestPayGivesTheDeclarationThatItsUnknownHoursNeed` | Mended for one region. With several, such an hour is paid once their shares are declared. Until then its pay is null, and `pay` prints the command. The figures are copied by hand from the first release's audit log, which cannot date them by itself |
-| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated`. Its homes' rows do not say so, which is a known issue |
+| [B755](bugs/B755-cover-is-paid-where-none-was-given.md) | Cover was paid with no bound | said | `pay.TestAnHourSaysIfItsPayDependsOnAnAssumedCover` | Old and forgotten time takes the next cover that was recorded. An hour whose pay depends on that is `estimated`, and so is each home that held power in it |
 | [O520](bugs/O520-a-stopped-test-is-kept-as-played.md) | Prequalification failed a home first armed in mid-test | mended | `device.TestAReportOfATestNamesAPlanThatWasTooLargeForIt`, `shard.TestAnAgentOfTheLastReleaseIsCountedAndPlaysNoTest` | Agents of 0.2.0 and earlier play no test |
 | | **Recovery repeated commands, and lost their dates: [the annals](annals.md)** | | | |
 | [B1520](bugs/B1520-a-revision-from-before-a-repeated-change-closes.md) | A stale revision closed | mended | `apiserver.TestARevisionFromBeforeARepeatedChangeIsNotClosed` | |
@@ -37,20 +37,20 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [H724](bugs/H724-an-old-cards-report-is-paid-again.md) | An old card turned `missing` into `unplaced` | mended | `settler.TestAnOldCardsCopyLeavesAMissedEventMissing` | |
 | [B1060](bugs/B1060-paid-reports-listed-as-strays.md) | A paid report was listed as stray | mended | `apiserver.TestAMoversReportIsAStrayJustIfItsStatementLeavesItOut` | |
 | [B1492](bugs/B1492-a-near-miss-stops-an-export.md) | A near miss stopped an export | mended | `apiserver.TestANearMissThatTheMeterSawHoldsUpNoExport` | One from before the upgrade needs its recording imported |
-| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do just after an event that cannot move, and say `maybe_late_s`. That event says nothing, which is a known issue |
+| [B1493](bugs/B1493-a-corrected-meter-stays-late.md) | Dips kept a corrected meter's error | said | `apiserver.TestAStatementSaysThatItKeepsTheErrorOfAMeterThatWasSet` | They still do if an event cannot move. Each event that has the old clock says `maybe_late_s`, from before the step or after it |
 | [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`, `cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent`, `apiserver.TestTheMonthSaysThatHomesReportedADipWhichIsNoEvent` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. The command, the hours' file, the API's month and the console then say that homes reported one, or that the reports could not be read in time |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
 | [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended. [No rule keeps both that pay and the 97%](tolerance.md#what-no-rule-can-keep) while a plan has no time of starting, and `growth_beside_responses` says so beforehand |
-| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | partly open | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or 3% in a small shard of loads. [The proof](tolerance.md#what-no-rule-can-keep) begins at 6%. Below that some room is needed, but its size is our choice, and loads of 0.3 to 1.5% of a shard get less than the argument allows. `fallbacks_beside_plans` says so beforehand |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or 6% less two loads in a small shard of them. [No rule](tolerance.md#what-no-rule-can-keep) passes 6%, and the last half point is our choice of room for homes that stop. `fallbacks_beside_plans` says so beforehand |
 | [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
 | [C1080](bugs/C1080-a-share-goes-back-up-beside-a-stand-down.md) | A cut-off shard regrew beside a stand-down | mended | `fleet.TestAShareThatGoesBackUpLeavesRoomForAStandDownThatItMissed` | |
-| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | partly open | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings still passes 105%, if it is unheard while the 97% needs the margin. That is forced only in a hand-over or a gap, in a region that needs its loads. It is not shown for coarse loads, or where batteries are to spare. The warning `ratings_trusted` gives the watts |
+| [C491](bugs/C491-loads-just-over-their-ratings.md) | Loads over their ratings passed 105% | partly open | `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` | A first rise over the ratings still passes 105%, if it is unheard while the 97% needs the margin. That is forced only in a hand-over or a gap, in a region that needs its loads. With batteries to spare [a cure exists](bugs/C491-loads-just-over-their-ratings.md#batteries-first), as a patch. The warning `ratings_trusted` gives the watts |
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | partly open | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters, [no rule follows every trace](droop.md#more-falls-than-sheddings), but that proof covers neither three falls nor the four of the test. The statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters, [no rule follows every trace of three falls](droop.md#more-falls-than-sheddings) with today's curves. The statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |
@@ -137,9 +137,19 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [B1752](bugs/B1752-a-second-disaster-forgets-that-a-home-went-back.md) | A second disaster forgot that homes had gone back | said | `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack` | `region_unknown`, unless the plan shows the product. It needs the later copy of the audit log |
 | [C1960](bugs/C1960-a-leases-last-millisecond-lost-its-room.md) | A plan lost its room in its lease's last millisecond | mended | `shard.TestAPlanThatIsAcknowledgedInItsLastMillisecondIsInTheCeiling` | |
 
+## Three that are limits
+
+The known issues had three more wrong answers, which were never on the list. They are now among the limits.
+
+| entry | why no mend exists in this design |
+|---|---|
+| Load comes back too fast | The limit is a quarter of the contract in ten seconds. A load comes back whole, at a time that [its id bounds](restoring.md), so that no thief can choose it. An even ramp of 45 s leaves under two points for chance, and one charger can be more. `slow_restore` leaves eleven, and is a small fleet's default. Under `droop` [the line itself falls faster](droop.md#the-two-limits-cannot-both-hold-for-the-whole-fleet). At the envelope's sustain time, the owner's bound comes first |
+| A damaged leader is believed | To catch a wrong reply before it leaves, another node must work it out too. That is [endorsement](endorsements.md), which costs 40% of the wait and stays a variant. [The period](state-hashes.md) is our choice, but any period leaves such a window |
+| A late meter takes equipment off offer | The agent sees equipment only through its meter. Slow equipment with a prompt meter gives the same readings, and must not be sold. No figure is wrong: less is offered |
+
 ## The size of the books
 
-We aimed to leave `settlement` and `fleet` under the 15,650 lines that they had at 631aee1e, without their tests. **They have 16,217:** 7,878 and 8,339, where they had 7,865 and 7,781.
+We aimed to leave `settlement` and `fleet` under the 15,650 lines that they had at 631aee1e, without their tests. **They have 16,343:** 7,989 and 8,354, where they had 7,865 and 7,781.
 `deadcode` finds no unreachable function in either, and what the redesigns replaced is deleted. They have also passed work to the new packages `band`, `sales` and `annals`, which have 2,175 lines, so the books as a whole have grown by more.
 The mends added mechanisms, such as the homes' denial of a dip and the rollout's spill, and `fleet` gained customers' tokens and the feed. We moved no more code merely to meet the figure.
 
@@ -156,3 +166,14 @@ These play bugs on real processes, and were run at acb28086, six at a time on tw
 | S402 and S405 | sell more than homes offer, which the API now refuses. Copies that send `Prearm-Oversell` pass |
 | B416 | waits for a region of loads to arm its whole share, and [it now arms 97 to 100%](admission.md#the-loads-margin). A copy that waits for 97% passes |
 | H412, H421, N400, N426, O411 and S404 | do not pass, as at 631aee1e. S404 shows what was ruled to be right, and the rest stop before their verdicts |
+
+The fifteen, and those last nine, were played again at 4391f607. The fifteen pass, and so do the three copies. The other six stop as before, and each is explained:
+
+| script | why it gives no pass |
+|---|---|
+| H412 | Its charger is rated at twice the share, and is [rightly not armed](believing-readings.md) |
+| H421 | Its battery is 15 s above its reserve, and is [rightly not armed](bugs/H420-a-response-held-its-baseline-past-the-limits.md) |
+| N400 | It waits for a quorum that a damaged log no longer makes |
+| N426 | It waits for the node to find damage that [the check has repaired](bugs/N426-the-scrub-missed-the-newest-reports.md) |
+| O411 | It closes a statement whose contract is only assumed, which is refused |
+| S404 | It sees the name that `device forget` blanks |

@@ -33,6 +33,22 @@ So in each, keeping the margin breaks the 97% in a world where every rating is t
 
 Counting 105% of every rating was played again, and now fails 15 tests of `shard`. Small regions of loads were under the tolerance in 53% of the samples.
 
+## Batteries first
+
+That argument does not cover a region with batteries to spare, and there a cure exists. `experiments/variants/batteries-first.patch` lets loads stand by wherever batteries can carry the share, as they already do under `droop`. A hand-over then has no margin to spend.
+Its test has 1,200 homes that sell 500 W each, and cover for 400 that are cut off. Every load then draws 5% over its rating.
+
+| | today | with the patch |
+|---|---|---|
+| over the 105%, with the test's usual lease | one seed of three: 1,500 W, for 0.2 s | none |
+| the same, with a lease of 30 s | none | none |
+| the least that could be delivered | 100% | 100% |
+| what batteries hold, of their offers | 39 to 42% | 60 to 64% |
+
+It is not in the product. Every dip would drain the batteries half as much again, to avoid a quarter of a percent for a moment, and only where ratings are false.
+It fails three tests of `shard`: one of even duty, and two that need loads to hold plans. It also changed the course of 10 drawn schedules of 12, though all passed.
+Acting only once a hand-over begins would cost less duty, and was not built: a load makes way only at its check-in, and [keeping the room instead](#why-the-rest-has-no-fix) slows the hand-over. So this part stays open.
+
 ## The near misses
 
 Keeping the margin at all times changed the course of four tests. Each had passed by chance.
