@@ -93,8 +93,34 @@ These still leave a region short by its loads. Each is reported.
 
 - **A late turn under a short lease.** The peak is then under the new limit, and the loads outlast the lease. With a lease of 12 s, and a turn 21 s after the release, it fell to 79%. Promise 5 forces that once the lease is over.
 - **A second dip within the lease.** Loads that answer it stay off for 45 s more. In `TestARegionThatTurnsToBatteriesAloneIsShortOnlyByItsLoadsThatAreOff` the east is at 79% from 56 s, and whole again at 82 s.
-  The checker would allow more there, since it counts the new product's responses in that lease as old, and lets the first peak fade where the shard drops it. That was not built.
+  The checker would allow more there, but [to use that is not safe](#why-a-second-dip-forces-a-gap).
 - **A timed earlier product, or another region that grows.** These get no such room. Timed responses can outlast their peak, which was V1510.
+
+### Why a second dip forces a gap
+
+The promise check met that case at 20bd9352: the east was at 91.6% for 22 s. We played the east alone in virtual time, with the trial's last two dips, its turn and its faults.
+
+**Our wrong guess** was that loads had answered the second dip under old plans. None had a plan by then. They were the first dip's last 62 kW, with 0 to 8 s still to wait.
+A release starts a load's delay afresh (promise 9), and theirs were the longest delays. So all stayed off for 37 to 45 s more, and the first dip's peak ran out long before that.
+
+The checker counts the second dip's responses as old too, since they began within the change's lease. `experiments/variants/second-peak.patch` uses that room. These are single plays, of a share of 400 kW.
+
+| | today | with the patch |
+|---|---|---|
+| the least that the east could deliver | 362 kW, for about 20 s | 376 kW, for about 4 s |
+| if it is cut off 30 s after that release, and a short third dip follows | promise 5 holds | **promise 5 breaks:** 432 kW are in force, where the limit is 427 |
+
+That is why no room can be given. To be whole, the shard must renew 388 kW of plans beside the 62, and each lasts a lease. The second peak ends 46 s after its release.
+So from a lease before then, a renewal outlasts that peak. A third dip keeps the loads off past it, and in a cut nothing can shorten the plans. Until the cut, the shard has the same inputs in both worlds.
+
+Only leases that end with the peak would be safe. The loads come back in its last 8 s, so those leases would shrink to a second or two, and any election would end them. We did not build that.
+If the second dip comes just after the lease, there is no second peak, and the gap is forced without any cut. **So the trial `products` will break line 15 again** in most draws that turn the east to `nordic-fcr-d-up`, which is one in three.
+
+The first peak's room, which the product does use, is open to the same argument in its last lease. It fades slowly in the checker, and no test has shown a breach. We did not search for one.
+
+**The warning.** `contract_short` went by the fleet's sum, in which the others' surplus hid the east. It now also names each region that is under 97% with its loans.
+We first made that an alarm too. Recording it changed the course of 8 schedules in 18, so it is only a warning of `capacity` and `status`. The region's alarm is still that of its cause, which here is a notice for five minutes.
+`virtual.TestARegionThatLeavesRoomForItsLoadsIsWarnedOfAndSafeInACut` has the warning, the cut and the third dip.
 
 ## A share that comes back unheard
 

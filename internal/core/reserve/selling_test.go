@@ -136,3 +136,34 @@ func TestAnEstimateIsAsOldAsThePowerInIt(t *testing.T) {
 		}
 	}
 }
+
+// The coast's surplus brings the fleet to 99% of what is sold.
+func TestARegionThatIsShortIsWarnedOfThoughTheFleetIsNot(t *testing.T) {
+	sold := contract.Contract{Shares: map[string]unit.Watts{"north": 400, "coast": 1800}}
+	config := &fleet.Config{
+		Topology: topology.Topology{Regions: []topology.Region{{Name: "north", Shards: []shard.ID{1}}, {Name: "coast", Shards: []shard.ID{2}}}},
+		Rollout:  fleet.Rollout{Due: sold, Ordered: sold},
+	}
+	reading := func(region string, id shard.ID, floor, earlier, ceiling unit.Watts) Reading {
+		return Reading{Region: region, Heard: true, Summary: shard.Summary{
+			Shard: id, Enrolled: 10, Leased: 10, Offered: 4000, Assignment: config.Assignment(id), Planned: floor + earlier, EarlierFloor: earlier,
+			Floor: shard.Profile{0: floor, plan.Deepest: floor}, Ceiling: shard.Profile{0: ceiling, plan.Deepest: ceiling},
+		}}
+	}
+	for _, c := range []struct {
+		armed, earlier, ceiling unit.Watts
+		short, full             bool
+	}{
+		{366, 0, 422, true, true},
+		{387, 0, 387, true, false},
+		{366, 22, 422, false, false},
+	} {
+		got := capacityOf(config, []Reading{reading("north", 1, c.armed, c.earlier, c.ceiling), reading("coast", 2, 1818, 0, 1818)}, 1).Warnings
+		if w := got[0]; (w.Code == "contract_short" && w.Region == "north" && w.Severity == api.Degraded) != c.short || strings.Contains(w.Message, "no room") != c.full {
+			t.Errorf("%+v: the warnings are %+v", c, got)
+		}
+		if alarms := Alarming(got); len(alarms) != 1 || alarms[0].Code != "region_arming" {
+			t.Errorf("%+v: the alarms are %+v", c, alarms)
+		}
+	}
+}

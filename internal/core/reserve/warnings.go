@@ -29,6 +29,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	w := health.Warnings{}
 	switch f := c.Fleet; {
 	case f.Armed >= f.Sold().Percent(coveredPercent):
+		warnOfShortShares(&w, c.Regions)
 	case f.Armed+f.ArmedEarlier >= f.Sold().Percent(coveredPercent) && rollout.Since != 0 && c.Time.Sub(rollout.Since.Time()) < turnPatience:
 		w.Add("contract_short", api.Notice, "", "Nothing: each home takes the new terms at its next check-in.",
 			"The product or its sustain time is changing. Of %.3f MW sold, %.3f MW is armed for the new terms, and %.3f MW still for the earlier.", f.Sold().MW(), f.Armed.MW(), f.ArmedEarlier.MW())
@@ -68,6 +69,27 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 		warnOfRestore(&w, c.RelearningUntil, readings)
 	}
 	return w.WorstFirst()
+}
+
+// warnOfShortShares tells of the regions whose shortfalls the fleet's sum hides. Another's surplus covers none, unless it is a loan.
+func warnOfShortShares(w *health.Warnings, regions []api.Region) {
+	for _, r := range regions {
+		armed, covered := r.Armed+r.ArmedEarlier, r.Share.Percent(coveredPercent)
+		if armed+r.Lent >= covered {
+			continue
+		}
+		var cause string
+		if r.Planned < covered && r.Ceiling > r.Share {
+			cause = " Running responses and earlier plans leave no room for more."
+		}
+		w.Add("contract_short", api.Degraded, r.Name, "If it will last, lower that region's share and tell the buyer.",
+			"%.3f MW is surely armed in %s, of %.3f MW sold there.%s", armed.MW(), r.Name, r.Share.MW(), cause)
+	}
+}
+
+// Alarming returns the warnings that are alarms. One region's shortfall is none, since the warning of its cause is.
+func Alarming(warnings []api.Warning) []api.Warning {
+	return slices.DeleteFunc(slices.Clone(warnings), func(w api.Warning) bool { return w.Code == "contract_short" && w.Region != "" })
 }
 
 // warnOfRestore names the shards that have not relearnt their plans, since any one of them holds the whole fleet.

@@ -8,6 +8,7 @@ import (
 	"prearm/api"
 	"prearm/internal/core/alarm"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/reserve"
 )
 
 type acknowledgement struct {
@@ -49,13 +50,13 @@ func (s *Server) acknowledge(ctx context.Context, in *acknowledgement) (*struct{
 	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.Acknowledge{Alarm: in.ID}})
 }
 
-// alarms returns a view's warnings, each with what is recorded of it. The console, prearm status and
+// alarms returns a view's alarming warnings, each with what is recorded of it. The console, prearm status and
 // Prometheus all read this one list.
 func (s *Server) alarms(v *view) []api.Alarm {
 	open, now := cmp.Or(v.log, new(alarm.Log)).Alarms, s.now()
 	s.watching.Lock()
 	defer s.watching.Unlock()
-	return s.watcher.Standing(now, slices.Concat(v.cluster.Warnings, v.capacity.Warnings), open)
+	return s.watcher.Standing(now, slices.Concat(v.cluster.Warnings, reserve.Alarming(v.capacity.Warnings)), open)
 }
 
 // showAlarms is [Server.alarms], for a user. Each is then sure to be in the history.

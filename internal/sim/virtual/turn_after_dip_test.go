@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"prearm/api"
+	"prearm/internal/sim/scenario"
 	"prearm/internal/sys/depth"
 )
 
@@ -122,4 +125,32 @@ amendments:
 			return
 		}
 	}
+}
+
+// closeDips has a short second dip keep the east's last loads off for 45 s more, within a lease of its turn to batteries alone.
+func closeDips(t *testing.T, laterDip, fault string) *scenario.Scenario {
+	return parsed(t, fmt.Sprintf(`
+name: turn-between-close-dips
+duration: 110s
+contract: {lease: 24s}
+regions: [{name: east, devices: 600, mw: 0.4}, {name: west, devices: 800, mw: 0.5}]
+frequency: {points: [[0s, 50], [2.9s, 50], [3.4s, 49.75], [10.3s, 49.75], [10.8s, 50], [43s, 50], [43.5s, 49.6], [47.4s, 49.6], [47.9s, 50]%s]}
+faults: [%s]
+amendments: [{at: 26.5s, mw: {east: 0.2}, products: {east: nordic-fcr-d-up}}]`, laterDip, fault))
+}
+
+// Promise 5 is why the east is short here. It is then cut off, and a third dip keeps those loads off beside plans that cannot be cut.
+func TestARegionThatLeavesRoomForItsLoadsIsWarnedOfAndSafeInACut(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	warned := func(o *operator) error {
+		c, err := o.client.Capacity(o.ctx)
+		if err == nil && !slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == "contract_short" && w.Region == "east" }) {
+			err = fmt.Errorf("%d of %d W are armed, with the warnings %+v", c.Fleet.Armed, c.Fleet.Share, c.Warnings)
+		}
+		return err
+	}
+	s := closeDips(t, ", [80s, 50], [80.5s, 49.6], [82s, 49.6], [82.5s, 50]", "{at: 79s, do: cut_region, region: east, for: 26s}")
+	o := play(t, s, crash, at(76*time.Second), warned)
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }
