@@ -144,7 +144,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [H90](bugs/H90-slow-meter-took-a-sound-home-off-offer.md) rest | A slow meter takes sound equipment off offer | No time. Marked: `agent.TestALateMeterDoesNotTakeSoundEquipmentOffOffer` |
 | [O5](bugs/O5-superseded-restore.md), [O164](bugs/O164-restore-by-a-fast-clock.md) | A restore locks homes out | Fixed, with one command by the operator |
 | K64 | A home knows no node's address | No time. Marked: `virtual.TestHomesGetBackInThoughEveryNodeThatTheyKnewIsGone` |
-| K65 | No share rises for a lease after a restore | [A cure is built](new-seeds.md#replacing-homes-while-a-shard-relearns), and changes a promise. Marked: `shard.TestHomesAreReplacedTwoLeasesAfterARestore` |
+| K65 | No share rises for a lease after a restore | [Mended from `relearning_until` on](new-seeds.md#replacing-homes-while-a-shard-relearns). Before that, line 103 of the promise check forces it. Marked: `shard.TestHomesAreReplacedTwoLeasesAfterARestore` |
 | K66 | With a site lost, re-arming takes over 30 s | No time. The benchmarks show it |
 | [N354](bugs/N354-a-run-ended-while-a-home-resent.md) | Resends are slow after an outage in a storm | Fixed |
 | K67 | A new home waits 15 s between sends | No time. Marked: `device.TestANewHomeIsArmedInTimeThoughItLosesAPacket` |

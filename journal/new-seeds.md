@@ -65,7 +65,7 @@ So it may as well pass their watts from one home to another: no dip gets more fo
 - Each home counts once, so a liar adds its rating at most.
 - Under a line, only batteries give and take. A step may be deeper than the line that would replace it.
 
-`experiments/variants/replace-relearning.patch` does that, in about 90 lines.
+A first version did that from the start of the relearning, in about 90 lines.
 
 | | without | with |
 |---|---|---|
@@ -73,8 +73,17 @@ So it may as well pass their watts from one home to another: no dip gets more fo
 | K65's test, in which a fifth of the homes withdraw after a restore | 83% | passes |
 | the lost entries had halved the share, and offers keep changing for five minutes | | never over 105% of the half, under `static` and `droop` |
 
-**It is not in the product,** since the manual, the API and line 103 of [the promise check](../promises/PROMISES.md) all say that no home's share rises then. Those would have to speak of a region's sum, and that is the owner's to change.
-Of whole clusters, only that one schedule has been played with it. Our first version counted the renewed plan and not the stated one, and so replaced no home that withdrew before it was first heard.
+**The product does it only from `relearning_until` on.** The manual, the API and line 103 of [the promise check](../promises/PROMISES.md) say that no home's share rises before then. They say nothing of the wait for calm that follows, which a dip can prolong by a minute.
+That time is the latest of any shard's, so a shard's own clock would not do. Its leader's node tells it, once every shard's summary is of this epoch and has no forgotten plan left. It does so by an assignment whose longest lease is zero, so no message grows. No watts pass during a change of product.
+
+| under order 1 | before | now |
+|---|---|---|
+| GivenUp 6, which was marked as K65 | 440 W too short for 19 s | passes, with no mark |
+| GivenUp 6200002 | 1.6 kW too short for 58 s | the same for 10 s |
+
+**What is left of K65 is forced by line 103,** and by none of the ten promises. A home that withdraws lowers the sum, and only a rise in another's share can restore it. To end it, drop the two tests of time in `Shard.replacesHomes`, and let that line speak of a region's sum. That is the owner's to change.
+
+An early version counted the renewed plan and not the stated one, and so replaced no home that withdrew before it was first heard.
 
 ## The sweep
 
@@ -95,6 +104,22 @@ The code changed as the sweep went on: 157 ran at acb28086, 168 ran at d86becd2 
 No two have one cause, and none but the second is even partly mended. All are in [`schedules/`](schedules).
 
 **A wrong guess.** We put Block 6200026 down to homes that found no room, and were asked back only after a second. Asking them back sooner changed nothing there, and took 0.08 s off HandOver 6200024. It was taken out.
+
+### The nine, played again
+
+At 4391f607 each kept schedule was played under orders 1 to 3, as CI would. None broke a promise, or reported power that was not there.
+
+| schedule | orders that fail | by | what forces it, or was tried |
+|---|---|---|---|
+| HandOver 6200024 | none | | Nothing mended it. Its course changed, so it is not yet among CI's |
+| GivenUp 6200002 | 1 | 1.6 kW | [Line 103](#replacing-homes-while-a-shard-relearns), for the part that is left |
+| Harsh 6200025 | all | 2.2 kW, to the end | Its homes offer less than is sold, so no cluster could pass |
+| Site 6200003 | 2, 3 | up to 2.7 kW, for 1.7 s | V1190: the takers' loads are off. [Even repayment](#repaying-evenly) took most of it |
+| Block 6200026 | all | up to 15.8 kW, for 0.16 s | Under `droop` all the batteries were responding, so none could take a step before the release. Most replies then took a second, with three nodes cut off. Asking homes back sooner gained nothing. It is not shown to be forced |
+| Growth and Emptying 6200035 | 1, 3 | up to 1.3 kW, for 0.6 s | A car whose load is off offers nothing, so promise 5 holds the region at 96%. Another car and a heater then withdraw within 0.4 s. Their room is free only once they acknowledge, and batteries take it at their next check-ins. Nothing was tried |
+| Emptying 5300015 and 8820021 | 3 | the last move ends at 107 and 104 s | [The steps of a move](#where-a-moves-time-goes). Fewer steps were not tried |
+
+The known issues still listed Product 5300008 as untraced, and as hidden by the reported capacity. That was [V1671](bugs/V1671-a-short-response-is-offered-for-a-long-plan.md), which is mended and has its own entry.
 
 ## Two more that CI found
 

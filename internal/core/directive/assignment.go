@@ -30,7 +30,7 @@ type Assignment struct {
 	Hold bool
 	// LastRestore is the epoch that the last restore or recovery began. It stays, since a shard may first hear of a later one.
 	LastRestore uint64
-	// LongestLease bounds the lease of any plan that the shard may have forgotten.
+	// LongestLease bounds the lease of any plan that the shard may have forgotten. It is zero once no shard has such a plan left.
 	LongestLease time.Duration
 	// Loss is the number of the shard's newest loss for which an epoch has begun.
 	Loss uint64
@@ -99,7 +99,8 @@ func (o Assignment) Supersedes(old Assignment) bool {
 	rescheduled := o.Share != old.Share || o.Terms.Product != old.Terms.Product || o.Band != old.Band || o.Widening.Sustain != old.Widening.Sustain ||
 		o.Mixed != old.Mixed || o.Awaiting != old.Awaiting || o.Yielding != old.Yielding || o.ShrinksAt != old.ShrinksAt || o.Falling != old.Falling || o.Leeway != old.Leeway || o.Kept != old.Kept ||
 		o.Resale != old.Resale || o.FleetResale != old.FleetResale || o.Outlook != old.Outlook
-	return o.Revision != 0 && (o.Later(old) || !old.Later(o) && rescheduled)
+	plansEnded := o.LongestLease == 0 && old.LongestLease != 0
+	return o.Revision != 0 && (o.Later(old) || !old.Later(o) && (rescheduled || plansEnded))
 }
 
 // FallbackBudget returns what the shard's fallbacks should add up to.

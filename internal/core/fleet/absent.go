@@ -78,3 +78,11 @@ func (r Rollout) isPresent(id shard.ID) bool { return !slices.Contains(r.Absent,
 func (r Rollout) mayHaveBorrowed(region string, limit unit.Watts) unit.Watts {
 	return limit.Percent(contract.Contract{Covers: r.CoverLimit}.Cover(region))
 }
+
+// forgottenPlansEnded reports whether every shard of a relearning fleet has begun this epoch, and has outlasted the plans that it forgot.
+func (c *Config) forgottenPlansEnded(known LastKnown) bool {
+	return c.Rollout.Relearning && !slices.ContainsFunc(c.Topology.Shards(), func(id shard.ID) bool {
+		s, heard := known(id)
+		return !heard || s.Assignment.Epoch != c.Epoch || s.Loss > s.Assignment.Loss || s.LearningFor > 0
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"prearm/internal/core/logbook"
+	"prearm/internal/core/planner"
 	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
@@ -37,6 +38,13 @@ func (s *Shard) awaitsEpoch() bool { return s.loss > s.assignment.Loss }
 // waitsToFill reports whether the shard is short, and may raise no share yet. It cannot tell when that will end.
 func (s *Shard) waitsToFill() bool {
 	return s.learning() && s.ledger.Planned.Total < s.assignment.Share.Percent(100-contract.TolerancePercent)
+}
+
+// replacesHomes reports whether a shard that is still learning may pass watts from one home to another. No share
+// rises before every shard's forgotten plans have ended, as the capacity says. Watts do not pass between products.
+func (s *Shard) replacesHomes() bool {
+	a := &s.assignment
+	return s.learning() && !s.awaitsEpoch() && a.LongestLease == 0 && s.ledger.LearningFor() == 0 && a.Resale == planner.Resale{}
 }
 
 // forget drops the loans, and has the ledger relearn its plans. lease is the longest that a forgotten

@@ -7,6 +7,7 @@ import (
 	"prearm/internal/core/directive"
 	"prearm/protocol/checkin"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -81,5 +82,48 @@ func TestARelearningShardFitsRespondersPlansToASmallerShare(t *testing.T) {
 		if has := w.deliverable(r); has > contract.CeilingPercent || has < 97-car {
 			t.Errorf("seed %d: a lease after the change, the plans are %.1f%% of the share", seed, has)
 		}
+	}
+}
+
+// Promise 5. The lost entries halved the share, and another region may have the rest. Offers keep changing meanwhile.
+func TestARelearningShardReplacesHomesOnlyUpToWhatItHad(t *testing.T) {
+	for _, terms := range []contract.Terms{static, droop()} {
+		w := armed(t, 1, terms, 400)
+		r := w.regions[0]
+		earlier, share := r.Snapshot(), r.assignment.Share
+		w.reorder(r, func(o *directive.Assignment) { o.Share = share / 2 })
+		w.run(2 * terms.Lease)
+		r.assignment.Share, r.assignment.Hold, r.assignment.LongestLease, w.drift = share, true, 0, 0.0005
+		w.restore(r, earlier)
+		w.run(5*time.Minute, func() {
+			for level := range plan.Deepest + 1 {
+				most := plan.Curve{Shape: terms.Product.Shape, Watts: (share / 2).Percent(contract.CeilingPercent)}.At(level.Frequency())
+				if has := w.inForce(r, level.Frequency()); has > most+400 { // each home rounds its own line
+					t.Fatalf("under %v, %d W are in force at level %d, over %d W", terms.Product, has, level, most)
+				}
+			}
+		})
+		if has := w.deliverable(r); has < 40 {
+			t.Errorf("under %v, %.1f%% of the share is left, of 51%%", terms.Product, has)
+		}
+	}
+}
+
+// A fifth of the homes withdraw, while another shard keeps the fleet relearning.
+func TestHomesAreReplacedOnceEveryForgottenPlanHasEnded(t *testing.T) {
+	w := armed(t, 1, static, 200).steady()
+	r := w.regions[0]
+	r.assignment.LongestLease, r.assignment.Hold = static.Lease, true
+	w.restore(r, r.Snapshot())
+	w.run(static.Lease / 2)
+	for _, h := range r.homes[:40] {
+		h.offer = 0
+	}
+	if w.run(2 * static.Lease); w.deliverable(r) > 90 {
+		t.Errorf("the region has %.0f%%, while another shard's forgotten plans may be valid", w.deliverable(r))
+	}
+	r.assignment.LongestLease = 0
+	if w.run(static.Lease / 2); w.deliverable(r) < 97 || r.relearnt() {
+		t.Errorf("learning: %v. The region can deliver only %.0f%%", !r.relearnt(), w.deliverable(r))
 	}
 }
