@@ -96,11 +96,13 @@ func (o Assignment) Later(old Assignment) bool {
 // Supersedes reports whether o is newer than old. Within one revision, the share and the product follow the
 // schedule, which the fleet group has yet to act on.
 func (o Assignment) Supersedes(old Assignment) bool {
+	if plansEnded := o.LongestLease == 0 && old.LongestLease != 0; plansEnded && o.Revision != 0 && !old.Later(o) {
+		return true
+	}
 	rescheduled := o.Share != old.Share || o.Terms.Product != old.Terms.Product || o.Band != old.Band || o.Widening.Sustain != old.Widening.Sustain ||
 		o.Mixed != old.Mixed || o.Awaiting != old.Awaiting || o.Yielding != old.Yielding || o.ShrinksAt != old.ShrinksAt || o.Falling != old.Falling || o.Leeway != old.Leeway || o.Kept != old.Kept ||
 		o.Resale != old.Resale || o.FleetResale != old.FleetResale || o.Outlook != old.Outlook
-	plansEnded := o.LongestLease == 0 && old.LongestLease != 0
-	return o.Revision != 0 && (o.Later(old) || !old.Later(o) && (rescheduled || plansEnded))
+	return o.Revision != 0 && (o.Later(old) || !old.Later(o) && rescheduled)
 }
 
 // FallbackBudget returns what the shard's fallbacks should add up to.
