@@ -344,3 +344,20 @@ func TestATallyGoesByTheWayThatTheBatteryWasTold(t *testing.T) {
 		t.Errorf("90 W for 50 s are tallied as %+v", tally)
 	}
 }
+
+// Each of these tallies has about 400 J, which is under half of its least step.
+func TestAQuarterHoursTalliesAreRoundedOnlyOnce(t *testing.T) {
+	r := newLineRig(plan.FCRN)
+	r.play(5*time.Second, plan.Nominal)
+	for range 9 {
+		r.offset = r.offset.Add(10 * time.Second)
+		r.play(20*time.Second, 49_998)
+	}
+	var up unit.Watts
+	for _, tally := range r.Device.disk.Tallies.List {
+		up += tally.Up
+	}
+	if n := len(r.Device.disk.Tallies.List); n < 8 || up != 4 {
+		t.Errorf("20 W for 180 s came to %d W of a quarter-hour, in %d tallies", up, n)
+	}
+}

@@ -95,6 +95,18 @@ func (d *Device) redate(now unit.Instant) {
 	l.clock, l.running = told, false
 }
 
+// begin starts a tally. One that shares its quarter-hour with the last takes over what that lost by rounding, so that their sum
+// is rounded only once. Each change of leader may start one, and a few seconds' energy would round to nothing.
+func (l *continuousLedger) begin(sameQuarter bool) {
+	if !sameQuarter {
+		l.joules = [8]float64{}
+	}
+	for i, joules := range l.joules {
+		l.joules[i] = math.Remainder(joules, plan.Quarter.Seconds())
+	}
+	l.running, l.unmeasured = true, 0
+}
+
 func (l *continuousLedger) moment(at unit.Instant) checkin.Moment {
 	return l.clock.extrapolate(at).Moment
 }
@@ -128,7 +140,8 @@ func (d *Device) grow(from checkin.Moment, length time.Duration, measured bool) 
 		if n > 0 {
 			next.Number = ts.List[n-1].Number + 1
 		}
-		ts.List, l.running, l.joules, l.unmeasured = append(ts.List, next), true, [8]float64{}, 0
+		l.begin(n > 0 && plan.QuarterOf(ts.List[n-1].From.Time) == plan.QuarterOf(from.Time))
+		ts.List = append(ts.List, next)
 	}
 	rates := l.rates
 	if !measured {
