@@ -221,4 +221,4 @@ Both checkers read the same new records, and share no code. [The checker's page]
 - **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
 - **Of its 100 seeds, only 1 to 4, 7, 9 and 10 have been played.** Five passed, of which 1 to 3 before the change to rooms. Only the first checker judged them.
 - The four planted bugs were run together, and each broke its own rule. They have not been run one by one.
-- The witness does not look for tallies on the disks. No run sells FCR-D downwards beside FCR-N, which needs two clusters on one battery. No run used real processes.
+- The witness does not look for tallies on the disks. Only [one trial](trying-fcr-n.md) has used real processes, or sold FCR-D downwards beside FCR-N.
