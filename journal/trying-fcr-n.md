@@ -22,7 +22,7 @@ The nodes, agents and homes were those of `b9204055`. So the later changes to th
 | 21 | a region cut off for four minutes | Its plans ended after two, which the status, the score and the revenue showed. Its log was a gap until the homes were back, and was then filled |
 | 22 | an agent and a simulated home moved | The agent's move took 60 s, and left its region of two homes short for 10 s. Each had one record of that quarter-hour |
 | 25 | a rise | The other cluster's pay factor was 0. The battery that was left held all the FCR-N, and could offer only 1.1 of the 2 kW sold downwards |
-| 27 to 33 | a backup, and a restore six minutes later | Earlier logs and records were the same, byte for byte. The forgotten time was a gap, earned nothing, and was marked `undecided` |
+| 27 to 33 | a backup, and a restore six minutes later, with all nodes down for the last two | Earlier logs and records were the same, byte for byte. The forgotten time was a gap, earned nothing, and was marked `undecided` |
 
 ## The separate sums
 
@@ -49,7 +49,8 @@ The first minute scored as `strayed`, and rightly: simulated homes read 50 Hz un
 | The refusal of `FCR-N` listed every preset but the continuous ones | It names them | `TestOneFileBooksBothKindsOfProduct` |
 | The guide said that a kilowatt takes 1.34 kW from dips. The offers fell by 1.8 | The guide counts the spare room and the cover | |
 
-The guides had no commands that could be run. `TestTheGuidesToFCRNWork` now plays both, in about 95 s.
+The guides had no commands that could be run. `TestTheGuidesToFCRNWork` now plays both, in 79 and 94 s in two runs.
+The same commands were played once with `continental-fcr`, and the battery gave a quarter of its share at 50 mHz, either way.
 
 ## What is left
 
@@ -61,5 +62,5 @@ The guides had no commands that could be run. `TestTheGuidesToFCRNWork` now play
 
 ## Not tried
 
-Continental FCR; prequalification; a forecast with any history; retention; an upgrade; a wrong clock on a node or the meter; cover between regions, since each was its own group; an empty or a full battery; telemetry over IEC 104; and real equipment.
+Prequalification; a forecast with any history; retention; an upgrade; a wrong clock on a node or the meter; cover between regions, since each was its own group; an empty or a full battery; telemetry over IEC 104; and real equipment.
 A backup from the trial's build did not restore with a build of twenty minutes later, since format 4 had gained a field meanwhile. The refusal said so.
