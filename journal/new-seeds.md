@@ -111,7 +111,7 @@ At 4391f607 each kept schedule was played under orders 1 to 3, as CI would. None
 
 | schedule | orders that fail | by | what forces it, or was tried |
 |---|---|---|---|
-| HandOver 6200024 | none | | Nothing mended it. Its course changed, so it is not yet among CI's |
+| HandOver 6200024 | none | | Nothing mended it: it is the end of V1602, and fails under orders 1 and 3 in another course. So it stays here |
 | GivenUp 6200002 | 1 | 1.6 kW | [Line 103](#replacing-homes-while-a-shard-relearns), for the part that is left |
 | Harsh 6200025 | all | 2.2 kW, to the end | Its homes offer less than is sold, so no cluster could pass |
 | Site 6200003 | 2, 3 | up to 2.7 kW, for 1.7 s | V1190: the takers' loads are off. [Even repayment](#repaying-evenly) took most of it |
