@@ -30,7 +30,7 @@ const (
 
 // grow splits a region, adds one, moves homes in a dip and under lost disks, and adds two nodes. Nodes are struck at each step.
 func (t *trial) grow() {
-	t.lease, t.Amends, t.Mixed = 24, true, true
+	t.lease, t.Amends, t.Mixed, t.Priced = 24, true, true, true
 	t.Growth = &growth{EnrolAt: []float64{6, 46}, Moves: []plannedMove{{"south", 30}, {splitRegion, 45}}}
 	t.cluster = fmt.Sprintf("shard_size: %d", shardSize)
 	t.regions = append(t.regions, region{name: newRegion})

@@ -26,7 +26,7 @@ const (
 func (s story) setPrices() {
 	r := s.book(s.zero.UTC().AddDate(1, 0, -1).Truncate(time.Hour))
 	c := r.body.(terms)
-	if c.Cut = cutPercent; len(s.trial.amendments) == 0 {
+	if c.Cut = cutPercent; s.trial.Amends || len(s.trial.amendments) == 0 {
 		c.Prices = map[string]string{}
 		for _, region := range s.regions {
 			c.Prices[region] = fmt.Sprintf("%.2f EUR", standingPrice)
@@ -250,10 +250,10 @@ func (j *judge) revenues() {
 	}
 }
 
-// equalPay looks for one rate that gives every home its amount, to half a cent and a watt-hour. Each hour has a rate of its own, and FCR-N goes by delivery too.
+// equalPay looks for one rate that gives every home its amount, to half a cent and a watt-hour. Each hour and sale has a rate of its own, and FCR-N goes by delivery too.
 func (j *judge) equalPay(c *Call, p *payout) {
 	from, to, _ := j.pricedTime(p.sale)
-	if hour := int64(time.Hour); p.continuous() || (from-settling)/hour != (min(to, c.End)+settling)/hour {
+	if hour := int64(time.Hour); p.continuous() || j.Amends || (from-settling)/hour != (min(to, c.End)+settling)/hour {
 		return
 	}
 	least, most := 0.0, math.Inf(1)
@@ -278,12 +278,12 @@ func (j *judge) nobodyLeftOut(c *Call, all map[sale]*payout) {
 		}
 	}
 	for _, r := range j.run.Regions {
-		j.check(150, priced[r.Name+" EUR"] && priced[r.Name+" SEK"] == j.Shared, "a price is lost", "%s in %s", r.Name, j.name(c))
+		j.check(150, r.Name == newRegion || priced[r.Name+" EUR"] && priced[r.Name+" SEK"] == j.Shared, "a price is lost", "%s in %s", r.Name, j.name(c))
 	}
 	from, to, _ := j.pricedTime(sale{})
 	for id, h := range j.homes {
 		plans := slices.DeleteFunc(slices.Clone(h.replies), func(r reply) bool { return r.version == 0 || r.expires < from || r.at > min(to, c.Start) })
-		if len(plans) > 1 && !slices.ContainsFunc(plans, func(r reply) bool { return r.watts < 100 }) {
+		if len(plans) > 1 && j.run.Regions[h.region].Name != newRegion && !slices.ContainsFunc(plans, func(r reply) bool { return r.watts < 100 }) {
 			j.check(151, offered[id+" EUR"] > 0, "a home that had a share throughout has no earnings", "%s in %s", id, j.name(c))
 		}
 	}

@@ -71,6 +71,11 @@ func TestForgedContinuousPlans(t *testing.T) {
 		{"or three minutes", "envelope: device", follower(granted, set(2, 180e6))},
 		{"its last plan has its first's version", "version: device", follower(takes, func(f *[7]int64, last bool) { f[0] -= 5 * count(last) })},
 		{"it acknowledged nothing", "capacity: region", follower(stated, set(1, 0))},
+		{"operators are told of 2% more", "capacity: region", toOperators(func(c *call) {
+			for i, region := range c.Regions {
+				c.Regions[i].Continuous += region.Continuous / 50
+			}
+		})},
 		{"a tenth less was sold", "overshoot: the continuous plans", func(f forger) {
 			f.run(func(r *runFile) {
 				for i, share := range r.Continuous.Sales[0].Shares {

@@ -204,6 +204,12 @@ var forgeries = []forgery{
 			}
 		})
 	}},
+	{"operators are told the same", "", toOperators(func(*call) {})},
+	{"or 2% more", "capacity:", toOperators(func(c *call) {
+		for i, region := range c.Regions {
+			c.Regions[i].Armed += region.Armed / 50
+		}
+	})},
 	{"one acknowledgement goes back", "version:", func(f forger) { f.actor(sent, func(v *[7]int64, last bool) { v[1] *= count(!last) }) }},
 	{"three disks lack one report", "saved:", func(f forger) {
 		var lost []int64
@@ -300,7 +306,30 @@ func judgeForged(t *testing.T, history string, forge func(forger)) (string, erro
 	}
 	forge(forger{t, dir})
 	checker := exec.Command(os.Args[0], dir)
+	if answers := filepath.Join(dir, "answers.json"); exists(answers) {
+		checker = exec.Command(os.Args[0], "-answers", answers, dir)
+	}
 	checker.Env = append(os.Environ(), "BE_THE_CHECKER=1")
 	said, err := checker.CombinedOutput()
 	return string(said), err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// toOperators gives the checker the history's calls again, edited, as the answers that operators got.
+func toOperators(edit func(*call)) func(forger) {
+	return func(f forger) {
+		var calls []call
+		readJSON(filepath.Join(f.dir, "history", "calls.json"), &calls)
+		for i := range calls {
+			edit(&calls[i])
+		}
+		text, _ := json.Marshal(calls)
+		if err := os.WriteFile(filepath.Join(f.dir, "answers.json"), text, 0o644); err != nil {
+			f.Fatal(err)
+		}
+	}
 }
