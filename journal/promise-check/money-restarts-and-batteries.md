@@ -53,3 +53,9 @@ The writer of these lines played each on three cores, beside other work. They sh
 | b9204055 | 6501 | `restarts` | Held. The starved node was named after 2.6 s, and until 12 s after it recovered. The block earned the same to the cent through three crashes and two wiped disks |
 | b9204055 | 6501 | `batteries` | **Broke 26,** by `prearm sim check`: three records of dips in which the line moved were 3 to 5% low. That fault was known. It also raised the false alarm above, and one of 156, from an overflow in the new rule |
 | b9204055 | 6502, 6503 | `disks`, `links` | Held |
+| 8b0c9f80 | 6504, 6506, 6508 | `batteries` and `restarts`, twice each | Held. That commit has the fix of the energy |
+| b9204055 | 6505, 6507 | `grow`, with prices, and `site` | Held |
+| 94cf139f | 6509 | `batteries`, timed so that a quarter-hour ended in its sale | Held |
+
+`doctor` caught all of its forgeries of `disks` but one, whose pattern no longer matched a month's answer and so forged nothing. That pattern was mended.
+No priced block has been played across the end of an hour. The other thirteen trials were not played, and nor were ten at once.

@@ -288,7 +288,7 @@ var forgeries = []forgery{
 		f.answer(http.StatusOK, func(c *Call) bool { return c.Path == "contract/results" && c.Tag == noEffect })
 	}},
 	{123, "a region's month has more energy than its hours", func(f forger) { f.edit("GET months/*", replace(`("regions":.*?"delivered_mj":[1-9]\d*)`, "${1}0")) }},
-	{123, "a region is left out of the totals", func(f forger) { f.edit("GET months/*", replace(`("regions":\[)\{[^{}]*\},`, "${1}")) }},
+	{123, "a region is left out of the totals", func(f forger) { f.edit("GET months/*", replace(`("regions":\[)\{.*?"undecided_wh":\d+\},`, "${1}")) }},
 	{123, "more is payable in a month than was held", func(f forger) { f.edit("GET months/*", replace(`("regions":.*?"payable_wh":)\w+`, "${1}99999999")) }},
 	{123, "the hours and their sums have more energy than the statements", func(f forger) { f.edit("GET months/*", tenfold("delivered_mj")) }},
 	{123, "more is payable than was held, in the hours and their sums", func(f forger) { f.edit("GET months/*", tenfold("payable_wh")) }},
