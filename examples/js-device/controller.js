@@ -1,6 +1,7 @@
 // When to check in, what to say, and what to make of the reply. "Rule" numbers are those of docs/protocol.md.
 const { randomInt } = require('node:crypto');
-const { Plans, covers, sameCurve } = require('./plans');
+const { USUAL, covers, sameCurve } = require('./curves');
+const { Plans } = require('./plans');
 const { fits } = require('./protocol');
 const { Reports } = require('./reports');
 const { Responder } = require('./respond');
@@ -11,11 +12,13 @@ const REFUSAL_DELAY = 1000;
 const MIN_CHECK_IN_DELAY = 200; // a gateway answers five requests a second
 const MAX_CHECKPOINT_INTERVAL = 2000;
 const READING_PERIOD = 50;
+const LONGEST_SPELL = 50_000; // of a calm or a rest, as stated
 
 class Controller {
   #now;
   #disk;
   #rating;
+  #battery;
   #log;
   #link;
   #plans;
@@ -38,6 +41,7 @@ class Controller {
     this.#now = home.now;
     this.#disk = home.disk;
     this.#rating = home.credential.rating_w;
+    this.#battery = home.battery;
     this.#log = home.log;
     this.#plans = new Plans(home);
     this.#reports = new Reports(home, this.#nonce);
@@ -114,7 +118,7 @@ class Controller {
   #holdingEnded() { return this.#said?.holding.w > 0 && this.#responder.holding.w === 0; }
 
   #ask({ news = false, ackOnly = false, offer = this.#responder.offer } = {}) {
-    const { state, unanswered, holding } = this.#responder;
+    const { state, unanswered, shallow, holding } = this.#responder;
     const { version, curve, left } = this.#plans;
     const { reports, part } = this.#reports.outgoing;
     const plain = !news && !ackOnly && reports.length === 0 && !part && left > 0; // rule 3
@@ -126,10 +130,13 @@ class Controller {
       ackOnly,
       frozen: state !== 'idle',
       unanswered,
+      ownRelease: true,
+      shallow,
       offer, version, curve, left, holding, reports, part,
       nonce: this.#sendNonce || this.#requestLife > REQUEST_LIFE ? this.#nonce : undefined,
       calm, rest,
       horizon: this.#disk.state.horizon,
+      telemetry: ackOnly ? undefined : { widened: this.#plans.widened, draw: -this.#battery.watts, delivered: this.#battery.watts },
     };
     while (!fits(request)) reports.pop();
     request.canDateAgain = this.#reports.canDateAgain(reports);
@@ -141,19 +148,24 @@ class Controller {
 
   // calm ends at 49.85 Hz, which is sooner than rule 17 asks, so that one timer serves the release as well.
   #calmOrRest(reporting) {
-    const { calmFor, restFor } = this.#responder.sensor;
-    const calm = this.#spell(calmFor);
-    return { calm, rest: calm || reporting ? undefined : this.#spell(restFor) };
+    const { state, sensor: { band, watch } } = this.#responder;
+    const longer = (length) => (Math.min(watch[length], LONGEST_SPELL) > Math.min(band[length], LONGEST_SPELL) ? watch : band);
+    const [calmIn, restIn] = [longer('calmFor'), longer('restFor')];
+    const awaitsRelease = state === 'running' || state === 'stopped';
+    const calm = awaitsRelease ? undefined : this.#spell(calmIn.calmFor, calmIn);
+    const saysMore = !calm || calmIn.trigger < restIn.trigger;
+    return { calm, rest: saysMore && !reporting ? this.#spell(restIn.restFor, restIn) : undefined };
   }
 
-  #spell(length) {
+  #spell(length, { trigger }) {
     const { sensor } = this.#responder;
     if (!sensor.working(this.#now()) || length < 5000) return undefined;
     const sincePlan = sensor.readAt - sensor.extraLag - this.#plans.takenAt;
     if (sensor.extraLag > 0 && sincePlan < 0) return undefined;
     return {
-      seconds: Math.min(Math.floor((length - sensor.extraLag) / 1000), 50),
+      seconds: Math.min(Math.floor((length - sensor.extraLag) / 1000), LONGEST_SPELL / 1000),
       sincePlan: Math.min(Math.max(sincePlan, 0), 3_600_000),
+      ...(trigger === USUAL.trigger ? {} : { trigger }),
     };
   }
 
@@ -184,8 +196,11 @@ class Controller {
     }
     this.#sendNonce = false;
 
+    if (!this.#responder.activation) this.#plans.widen(reply.widening);
+    this.#responder.sensor.tune(this.#plans.band, reply.watch);
+
     const { grant } = reply;
-    const taken = grant !== undefined && this.#plans.allows(grant) && this.#suitsResponse(grant);
+    const taken = grant !== undefined && this.#plans.allows(grant) && this.#suitsResponse(grant, request);
     const firstSinceRelease = taken && this.#rearming !== undefined && this.#rearming.version === undefined;
     if (taken) this.#take(grant, sentAt);
     const moreReports = this.#settleReports(reply, request, sentAt);
@@ -199,9 +214,9 @@ class Controller {
     else this.#checkInAt = this.#now() + (refused ? REFUSAL_DELAY : this.#checkInDelay(reply));
   }
 
-  #suitsResponse({ curve }) { // rule 14
+  #suitsResponse({ curve }, { calm }) { // rule 14
     switch (this.#responder.state) {
-      case 'unanswered': return curve.w > 0 || this.#plans.valid || this.#plans.fallback.curve.w === 0;
+      case 'unanswered': return curve.w > 0 || this.#plans.valid || this.#plans.fallback.curve.w === 0 || calm !== undefined;
       case 'running': return covers(this.#responder.following, curve);
       case 'stopped': return curve.w === 0;
       default: return true;

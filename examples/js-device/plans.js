@@ -1,23 +1,23 @@
 // The plan that the device holds, its fallback, and the envelope around both: rules 5 and 6 of docs/protocol.md.
+const { RISE } = require('./band');
+const { Manner, USUAL, releaseOf, rulesOf, threshold } = require('./curves');
+const { openWidening } = require('./protocol');
 const { NO_CURVE } = require('./wire');
 
 const RESTORE_WINDOW = 45_000;
 const RETURN_WINDOW = 75_000;
 
-// threshold is in millihertz, as are all frequencies.
-/** @param {{w?: number, line?: boolean, level?: number}} curve */
-const threshold = ({ line, level }) => (line || level === 0 ? 49_799 : 49_800 - 10 * level);
-const sameCurve = (a, b) => a.w === b.w && a.line === b.line && a.level === b.level;
-
-/** Whether curve a owes at least as much as b at every frequency, in the sense of rule 14. */
-const covers = (a, b) => b.w === 0 || (a.w >= b.w && ((!a.line && a.level === 0) || (a.line === b.line && (a.line || a.level <= b.level))));
 const toMs = (seconds) => Math.round(seconds * 1000);
 
 class Plans {
   takenAt = 0; // when the plan was taken, or else the boot
+  tookPlan = false; // in this boot
+  widened = 0; // when the widening in force was issued
 
   #now;
   #credential;
+  #disk;
+  #widening;
   #kept; // { version, lease, sustain } of the newest plan, on disk
   #versionAtBoot;
   // The curve and the lease's end are in memory alone, so a reboot voids them.
@@ -28,6 +28,8 @@ class Plans {
   constructor({ now, credential, disk }) {
     this.#now = now;
     this.#credential = credential;
+    this.#disk = disk;
+    this.widen(disk.state.widening); // checked again, since the credential may be another authority's
     disk.state.plan ??= { version: 0, lease: toMs(credential.lease_s), sustain: toMs(credential.sustain_s) };
     this.#kept = disk.state.plan;
     this.#versionAtBoot = this.#kept.version;
@@ -35,13 +37,41 @@ class Plans {
 
   get version() { return this.#kept.version; }
   get lease() { return this.#kept.lease; }
-  get slowRestore() { return Boolean(this.#credential.envelope.slow_restore); }
+  get slowRestore() { return this.#limits.slowRestore; }
+  get band() { return Math.max(this.#limits.trigger, USUAL.trigger); }
 
   get longestLease() { return toMs(this.#credential.envelope.lease_s); }
   get sustain() { return this.#kept.sustain; }
   get left() { return Math.max(this.#expires - this.#now(), 0); }
   get valid() { return this.left > 0; }
   get curve() { return this.valid ? this.#curve : NO_CURVE; }
+
+  // limits are those of the envelope that a widening can change.
+  get #limits() {
+    const { envelope } = this.#credential;
+    const { trigger = 0, leastSustain = Infinity, hold = 0, timed = 0, slowRestore = false } = this.#widening ?? {};
+    return {
+      trigger: Math.max(envelope.trigger_mhz, trigger),
+      leastSustain: Math.min(toMs(envelope.least_sustain_s), leastSustain),
+      hold: Math.max(toMs(envelope.hold_s), hold),
+      timed: Math.max(toMs(envelope.timed_s ?? 0), timed),
+      slowRestore: Boolean(envelope.slow_restore) || slowRestore,
+    };
+  }
+
+  // widen takes a warrant, in hex, if the authority signed it after the last. Sync the disk before naming it.
+  widen(warrant) {
+    let widening;
+    try {
+      widening = warrant && openWidening(this.#credential.authority, warrant);
+    } catch {
+      return;
+    }
+    if (!(widening?.issued > this.widened)) return;
+    this.#widening = widening;
+    this.widened = widening.issued;
+    this.#disk.state.widening = warrant;
+  }
 
   // terms are what a response would follow if it began now (rule 12).
   get terms() {
@@ -51,27 +81,31 @@ class Plans {
 
   get fallback() {
     const { fallback, envelope } = this.#credential;
+    const { trigger, leastSustain, hold } = this.#limits;
     const w = Math.min(fallback.w, envelope.fallback_w);
     const form = fallback.shape === 'line' ? { line: true } : { level: fallback.level ?? 0 };
     return {
       version: 0,
       curve: w > 0 ? { w, ...form } : NO_CURVE,
-      trigger: Math.min(threshold(form), envelope.trigger_mhz),
-      sustain: Math.min(Math.max(this.sustain, toMs(envelope.least_sustain_s)), toMs(envelope.hold_s) - RESTORE_WINDOW),
+      trigger: Math.min(threshold(form), trigger),
+      sustain: Math.min(Math.max(this.sustain, leastSustain), hold - RESTORE_WINDOW),
     };
   }
 
   // allows says whether a grant is new, and inside the envelope.
   allows({ version, curve, lease, sustain }) {
     const { rating_w: rating, envelope } = this.#credential;
+    const { trigger, leastSustain, hold, timed } = this.#limits;
     const microsecondsSinceBoot = this.#now() * 1000;
     return version > this.version
       && version <= this.#versionAtBoot + envelope.version_jump + microsecondsSinceBoot
       && curve.w <= rating
-      && (curve.w === 0 || threshold(curve) <= envelope.trigger_mhz)
+      && (curve.w === 0 || threshold(curve) <= trigger)
+      && releaseOf(curve) <= this.band + RISE
+      && (rulesOf(curve).manner !== Manner.TIMED || sustain <= timed)
       && lease <= this.longestLease
-      && sustain >= toMs(envelope.least_sustain_s)
-      && sustain <= toMs(envelope.hold_s) - RESTORE_WINDOW;
+      && sustain >= leastSustain
+      && sustain <= hold - RESTORE_WINDOW;
   }
 
   /**
@@ -79,7 +113,7 @@ class Plans {
    * @param {number} sustain
    */
   returnWindow(sustain) {
-    return sustain + RETURN_WINDOW > toMs(this.#credential.envelope.hold_s) ? RESTORE_WINDOW : RETURN_WINDOW;
+    return sustain + RETURN_WINDOW > this.#limits.hold ? RESTORE_WINDOW : RETURN_WINDOW;
   }
 
   // take needs the time at which the request was first sent. Sync the disk before naming the new version.
@@ -89,7 +123,8 @@ class Plans {
     this.#restore = restore;
     this.#expires = sentAt + lease - Math.ceil(lease / 2000);
     this.takenAt = this.#now();
+    this.tookPlan = true;
   }
 }
 
-module.exports = { Plans, RESTORE_WINDOW, RETURN_WINDOW, covers, sameCurve, threshold };
+module.exports = { Plans, RESTORE_WINDOW, RETURN_WINDOW };

@@ -28,11 +28,11 @@ const padded = (bytes, size) => join(bytes, Buffer.alloc(Math.max(size - bytes.l
 // Bodies.
 
 function encodeRequest(request) {
-  const { nonce, calm, rest, part, horizon } = request;
-  const spell = (tag, s) => (s ? option(tag, uint(s.seconds), uint(Math.floor(s.sincePlan / 10))) : []);
+  const { nonce, calm, rest, part, horizon, telemetry } = request;
+  const spell = (tag, s) => (s ? option(tag, uint(s.seconds), uint(Math.floor(s.sincePlan / 10)), s.trigger ? uint(s.trigger) : []) : []);
   return join(
     uint(FORMAT), uint(request.boot), uint(request.sequence),
-    flags(request.ackOnly, request.frozen, request.unanswered, request.canDateAgain),
+    flags(request.ackOnly, request.frozen, request.unanswered, request.canDateAgain, request.ownRelease, request.shallow),
     uint(request.offer), uint(request.version), curve(request.curve), uint(request.left), curve(request.holding),
     uint(request.reports.length), request.reports.map(encodeReport),
     nonce ? option(1, hex(nonce)) : [],
@@ -40,6 +40,7 @@ function encodeRequest(request) {
     part ? option(6, encodeReport(part)) : [],
     horizon ? option(7, uint(horizon)) : [],
     spell(10, rest),
+    telemetry ? option(16, uint(telemetry.widened), int(telemetry.draw), uint(telemetry.delivered)) : [],
     0,
   );
 }
@@ -65,7 +66,10 @@ function encodeReport(report) {
   const point = ([at, watts], i) => [uint(i === 0 ? at : at - power[i - 1][0]), int(watts)];
   return [
     hex(report.nonce), uint(report.number), uint(crossing?.time ?? 0),
-    flags(report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart, others.length > 0),
+    flags(
+      report.lateStart, report.earlyEnd, gap !== undefined, report.powerLost, merged !== undefined, skipped > 0, report.isPart, others.length > 0,
+      false, false, false, report.widened, report.unwidened,
+    ),
     crossing ? [uint(crossing.era), uncertainty(crossing)] : [bound(report.notBefore), bound(report.notAfter)],
     others.length > 0 ? [uint(others.length), others.map(other)] : [],
     gap === undefined ? [] : uint(gap),
@@ -107,6 +111,8 @@ function decodeReply(body) {
   if (options.has(10)) reply.epochMark = options.get(10).uint(MAX_COUNTER);
   if (options.has(11)) reply.horizon = options.get(11).uint(MAX_HORIZON);
   if (options.has(12)) reply.seats = Array.from({ length: 5 }, () => options.get(12).uint());
+  if (options.has(16)) reply.widening = options.get(16).rest().toString('hex');
+  if (options.has(19)) reply.watch = options.get(19).millihertz();
   read.end();
   return reply;
 }
@@ -150,6 +156,12 @@ function openRevocation({ authority, id, public_key: publicKey }, message) {
   return publicKey;
 }
 
+function openWidening(authority, warrant) {
+  verify(authority, Buffer.from('prearm widening\0'), hex(warrant));
+  const read = new Reader(hex(warrant).subarray(0, -SIGNATURE_BYTES));
+  return { issued: read.time(), trigger: read.millihertz(), leastSustain: read.ms(), hold: read.ms(), timed: read.ms(), slowRestore: (read.flags() & 1) !== 0 };
+}
+
 function openDirectory(authority, bytes) {
   verify(authority, Buffer.from('prearm directory'), bytes);
   const read = new Reader(bytes.subarray(0, -SIGNATURE_BYTES));
@@ -183,4 +195,4 @@ async function openWelcome(id, deviceKey, directory, nonce, message) {
   return { epoch: plain.toString('hex', 0, 2), secret: plain.toString('hex', 2) };
 }
 
-module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openRevocation, openWelcome, seal, signRequest };
+module.exports = { Kind, REPORTS_PER_REQUEST, decodePiece, decodeReply, encodeHello, encodeRequest, fits, openDirectory, openReply, openRevocation, openWelcome, openWidening, seal, signRequest };

@@ -1,12 +1,10 @@
 // From readings of the frequency to a setpoint and an account of it: "Curves" and rules 10 to 15 of docs/protocol.md.
 // Nothing here waits for the network or the disk.
-const { RESTORE_WINDOW, RETURN_WINDOW, threshold } = require('./plans');
+const { Band, RELEASE_DELAY } = require('./band');
+const { Manner, USUAL, owed, releaseOf, rulesOf, threshold } = require('./curves');
+const { RESTORE_WINDOW, RETURN_WINDOW } = require('./plans');
 const { NO_CURVE } = require('./wire');
 
-const ACTIVATE_BELOW = 49_800;
-const NEAR = 49_820;
-const RELEASE_ABOVE = 49_850;
-const RELEASE_DELAY = 1000;
 const REST_DELAY = 5000;
 const REST_SPREAD = 10_000;
 const SENSOR_TIMEOUT = 1000;
@@ -28,42 +26,36 @@ const CLEAR_MARGIN = 7;
 // Until its third shedding, it also comes back after the first of those times if the frequency is this far above it.
 const SWING = 25;
 
-// owed is what a curve asks for, once its threshold has been reached.
-const owed = ({ w, line }, frequency) => (line ? Math.round(w * Math.min(Math.max((ACTIVATE_BELOW - frequency) / 300, 0), 1)) : w);
-
 // A Sensor filters readings, and knows for how long they have been calm.
 class Sensor {
   frequency; // the median of five readings, once there are five
   readAt = -Infinity;
   lowAt; // when the median was last at or below the release
-  sawCalm = false; // the readings have been unbroken since a second of calm
+  band; // the fleet's
+  watch; // the one that the last reply asked about, or else the same
 
   #window = []; // the last five of { at, reading }
-  #calmSince;
-  #restSince;
+
+  // tune turns to the bands with the given triggers. Nothing is known of a new one until it has been read.
+  tune(trigger, watched = trigger) {
+    if (trigger !== this.band?.trigger) this.band = new Band(trigger);
+    if (watched >= trigger) this.watch = this.band;
+    else if (watched !== this.watch?.trigger) this.watch = new Band(watched);
+  }
 
   add(at, reading) {
-    if (this.silent(at)) {
-      this.#window = [];
-      this.#calmSince = undefined;
-      this.#restSince = undefined;
-      this.sawCalm = false;
-    }
+    if (this.silent(at)) this.#window = [];
     this.readAt = at;
     this.#window = [...this.#window.slice(-4), { at, reading }];
     const sorted = this.#window.map((entry) => entry.reading).sort((a, b) => a - b);
     this.frequency = sorted.length === 5 ? sorted[2] : undefined;
-    if (this.frequency <= RELEASE_ABOVE) this.lowAt = at;
-    this.#calmSince = this.frequency > RELEASE_ABOVE ? this.#calmSince ?? at : undefined;
-    this.#restSince = this.frequency >= NEAR ? this.#restSince ?? at : undefined;
-    if (this.calmFor >= RELEASE_DELAY) this.sawCalm = true;
+    if (this.frequency <= this.band.release) this.lowAt = at;
+    for (const band of new Set([this.band, this.watch])) band.add(at, this.frequency);
   }
 
   silent(at) { return at - this.readAt >= SENSOR_TIMEOUT; }
   working(at) { return this.frequency !== undefined && !this.silent(at); }
   blind(at) { return at - this.readAt >= BLIND_TIMEOUT || at - this.lowAt >= RELEASE_DELAY + BLIND_TIMEOUT; }
-  get calmFor() { return this.readAt - (this.#calmSince ?? this.readAt); }
-  get restFor() { return this.readAt - (this.#restSince ?? this.readAt); }
 
   // extraLag is how much later the median is than it would be at 20 Hz. It lags by two readings (rule 17).
   get extraLag() { return Math.max(this.readAt - this.#window.at(-3).at - 2 * READING_INTERVAL, 0); }
@@ -72,11 +64,16 @@ class Sensor {
 // A Response follows one curve, from its threshold until the equipment is handed back.
 class Response {
   watts = 0; // what is owed
+  released = false; // since the last crossing of its curve's trigger
   sheddings = 0; // in this activation
   #askedAt; // when the frequency was last at the threshold, or was not being read
   #lowAt; // when the frequency was last not clear of the threshold
   #nearAt; // when it was last within a swing of it
+  #shed = false; // a step above level 0 is on
+  #wantedAt; // when the curve last asked for all of watts
+  #highSince; // since when the frequency has been above the curve's release
 
+  // The terms include the restore delay.
   constructor(terms, sustainedAt, endsAt) {
     this.terms = terms;
     this.#askedAt = sustainedAt - terms.sustain;
@@ -84,51 +81,87 @@ class Response {
     this.endsAt = endsAt;
   }
 
+  get #manner() { return rulesOf(this.terms.curve).manner; }
+
+  // follow moves the power to what the curve asks for: up at once, and down in the curve's manner.
   follow(at, frequency) {
-    const { curve } = this.terms;
-    if (curve.line || curve.level === 0) this.watts = owed(curve, frequency);
-    else this.#followStep(at, frequency, curve);
+    const { curve, delay } = this.terms;
+    const asked = curve.level > 0 ? this.#followStep(at, frequency, curve) : owed(curve, frequency);
+    const wait = { [Manner.FOLLOW]: 0, [Manner.EASE]: delay }[this.#manner] ?? Infinity;
+    if (asked < this.watts && at - this.#wantedAt < wait) return;
+    this.watts = asked;
+    this.#wantedAt = at;
   }
+
+  // watch takes every filtered reading, even after the release.
+  watch(at, frequency) {
+    const { curve } = this.terms;
+    this.#highSince = frequency > releaseOf(curve) ? this.#highSince ?? at : undefined;
+    if (frequency < rulesOf(curve).trigger) this.released = false;
+  }
+
+  runsItsTime(at) { return this.#manner === Manner.TIMED && at <= this.sustainedAt; }
+  dueForRelease(at) { return at - this.#highSince >= RELEASE_DELAY && !this.runsItsTime(at); }
 
   // rests says whether the frequency has been above the threshold for long enough to end a response that gives nothing (rule 13).
   rests(at, frequency, id) {
     const { curve } = this.terms;
     if (!(frequency > threshold(curve))) this.#askedAt = at;
-    return (curve.line || curve.level > 0) && at - this.#askedAt >= REST_DELAY + Number(id % BigInt(REST_SPREAD));
+    return curve.level !== 0 && this.#manner <= Manner.EASE && at - this.#askedAt >= REST_DELAY + Number(id % BigInt(REST_SPREAD));
   }
 
   #followStep(at, frequency, curve) {
     if (frequency <= threshold(curve) + CLEAR_MARGIN) this.#lowAt = at;
     if (frequency <= threshold(curve) + SWING) this.#nearAt = at;
     const swung = this.sheddings < CLEAR_DELAYS.length && at - this.#nearAt >= CLEAR_DELAYS[0];
-    if (this.watts === 0 && frequency <= threshold(curve)) {
-      this.watts = curve.w;
+    if (!this.#shed && frequency <= threshold(curve)) {
+      this.#shed = true;
       this.sheddings++;
     } else if (swung || at - this.#lowAt >= CLEAR_DELAYS[Math.min(this.sheddings, CLEAR_DELAYS.length) - 1]) {
-      this.watts = 0;
+      this.#shed = false;
     }
+    return this.#shed ? curve.w : 0;
   }
 }
 
 // An Activation keeps the account of one dip.
 class Activation {
-  response; // from when it begins until it comes to rest
+  response; // from when it begins until it comes to rest, or to its own release
   rested; // the last that did
   #terms;
   #lateStart;
-  #lowest = ACTIVATE_BELOW;
+  #trigger; // the band's
+  #lowest;
   #answeredAt;
   #toFull = 0;
   #millijoules = 0;
   #power = []; // [ms since the crossing, watts]
   #closed = 0; // how many of those are in closed stretches
 
-  constructor(at, terms, lateStart) {
+  constructor(at, terms, band) {
     this.crossedAt = at;
-    this.fellAt = at; // the latest crossing after a rest
-    this.owedAtCrossing = terms.curve.w > 0 && !terms.curve.level;
     this.#terms = terms;
-    this.#lateStart = lateStart;
+    this.#lateStart = !band.sawCalm;
+    this.#trigger = band.trigger;
+    this.#lowest = band.trigger;
+    this.#cross(at, terms.curve);
+  }
+
+  #cross(at, curve) {
+    this.fellAt = at; // the crossing of the curve's own trigger; after a rest, the latest
+    this.owedAtCrossing = curve.w > 0 && !curve.level;
+  }
+
+  // awaitCrossing takes each reading while there is no response, with the curve that the next would follow.
+  awaitCrossing(at, frequency, curve) {
+    const { trigger } = rulesOf(curve);
+    if (frequency >= trigger && (this.rested || this.#lowest >= trigger)) this.#cross(at, curve);
+  }
+
+  // reopen leaves the activation unanswered again.
+  reopen() {
+    this.rested = this.response;
+    this.response = undefined;
   }
 
   // answer begins the response. It will end at the device's first own moment after the sustain time (rule 13).
@@ -183,7 +216,9 @@ class Activation {
       lateStart: this.#lateStart,
       earlyEnd,
       powerLost,
-      depth: ACTIVATE_BELOW - this.#lowest,
+      widened: this.#trigger > USUAL.trigger,
+      unwidened: this.#trigger === USUAL.trigger,
+      depth: this.#trigger - this.#lowest,
       version: this.#terms.version,
       curve: this.#terms.curve,
       baseline: 0, // this battery is idle between responses
@@ -215,6 +250,7 @@ class Responder {
     this.#battery = battery;
     this.#plans = plans;
     this.#id = BigInt(`0x${credential.id}`);
+    this.sensor.tune(plans.band);
   }
 
   // state is a row of rule 14's table, or 'idle' between activations.
@@ -234,6 +270,11 @@ class Responder {
   }
 
   get unanswered() { return this.state === 'unanswered' || (this.state === 'running' && this.#namesRemainder); }
+  get shallow() {
+    const onPlan = this.activation?.response?.terms.version > 0;
+    return this.state !== 'idle' && !onPlan && !(this.sensor.watch.inDip && this.#plans.tookPlan);
+  }
+
   get #namesRemainder() { return this.#remainder?.terms.version > 0; }
 
   get offer() {
@@ -248,27 +289,37 @@ class Responder {
     this.tick();
     const at = this.#now();
     this.sensor.add(at, reading);
-    const { frequency } = this.sensor;
-    if (!this.activation && frequency < ACTIVATE_BELOW) { // rule 11
-      this.activation = new Activation(at, this.#plans.terms, !this.sensor.sawCalm);
-    }
+    const { frequency, band } = this.sensor;
+    for (const response of [this.#remainder, this.#response, this.activation?.response]) response?.watch(at, frequency);
+    if (!this.activation && frequency < band.trigger) this.activation = new Activation(at, this.#plans.terms, band); // rule 11
     if (!this.activation) return;
 
     this.activation.measure(at, frequency, this.#battery.watts);
     this.#followRest(at, frequency);
     this.respond();
-    if (this.sensor.calmFor >= RELEASE_DELAY) this.#end({ earlyEnd: false });
+    const response = this.activation.response ?? this.#response;
+    if (response?.runsItsTime(at) && !response.released) this.sensor.lowAt = at; // the activation lasts as long
+    else if (band.released) this.#end({ earlyEnd: false });
+    else if (response?.dueForRelease(at)) this.#ownRelease(at);
   }
 
   // followRest ends a response that has come to rest, so that the next crossing begins another (rule 13).
   #followRest(at, frequency) {
     const { activation } = this;
     if (activation.response?.rests(at, frequency, this.#id) && !((this.#remainder ?? this.#response)?.watts > 0)) {
-      activation.rested = activation.response;
-      activation.response = undefined;
+      activation.reopen();
       this.#response = undefined;
     }
-    if (activation.rested && !activation.response && frequency >= ACTIVATE_BELOW) activation.fellAt = at;
+    if (!activation.response) activation.awaitCrossing(at, frequency, this.#plans.terms.curve);
+  }
+
+  // ownRelease ends a response whose curve has a lower release than the band. The activation goes on.
+  #ownRelease(at) {
+    const { activation } = this;
+    this.#release(at);
+    if (activation.response) activation.reopen();
+    if (activation.rested) activation.rested.sheddings = 0;
+    this.tick();
   }
 
   // respond begins the response if its threshold has been reached, and sets what it owes (rule 12).
@@ -278,7 +329,8 @@ class Responder {
     const { terms } = this.#plans;
     if (!this.sensor.working(at)) return; // a response keeps its power through a pause in the readings
     if (this.state === 'unanswered' && terms.curve.w > 0 && frequency <= terms.trigger && !this.#awaitsRestoring(terms.curve, frequency)) {
-      this.activation.answer(at, terms, this.#id, this.#plans.returnWindow(terms.sustain));
+      const delay = this.#restoreDelay(terms) * this.#stretch(terms);
+      this.activation.answer(at, { ...terms, delay }, this.#id, this.#plans.returnWindow(terms.sustain));
       this.#remainder ??= this.#response;
       this.#response = this.activation.response;
     }
@@ -318,6 +370,7 @@ class Responder {
     return this.#plans.slowRestore ? this.#plans.returnWindow(sustain) / RESTORE_WINDOW : 1;
   }
 
+  /** @param {{version: number, restore?: number}} terms */
   #restoreDelay({ version, restore }) { // rule 15
     if (version === 0) return this.#stagger;
     const first = Number((this.#id / 350n) % 128n);
@@ -326,11 +379,13 @@ class Responder {
     return (isSecond ? restore : first) * SLOT_LENGTH + Number(this.#id % BigInt(SLOT_LENGTH));
   }
 
-  #end({ earlyEnd }) { // rule 15
+  // release sets when the load is restored (rule 15). A response that has had its own release keeps its time.
+  #release(releasedAt) {
     const { activation } = this;
-    const releasedAt = this.sensor.readAt;
+    if (!this.#response || this.#response.released) return;
+    this.#response.released = true;
     for (const response of [this.#remainder, this.#response].filter(Boolean)) {
-      const delay = response.watts > 0 ? this.#restoreDelay(response.terms) * this.#stretch(response.terms) : 0;
+      const delay = response.watts > 0 ? response.terms.delay : 0;
       const keepsOwnMoment = response.watts > 0 && releasedAt > response.sustainedAt;
       if (!keepsOwnMoment) response.endsAt = releasedAt + delay;
     }
@@ -344,6 +399,11 @@ class Responder {
     if (this.#remainder && releasedAt <= this.#response.sustainedAt) {
       this.#response.endsAt = Math.max(this.#response.endsAt, this.#remainder.endsAt);
     }
+  }
+
+  #end({ earlyEnd }) {
+    const { activation } = this;
+    this.#release(this.sensor.readAt);
     this.activation = undefined;
     this.tick();
     this.onEnd(activation.crossedAt, activation.account({ earlyEnd }));

@@ -1,8 +1,12 @@
 // The types of docs/protocol.md, "Bodies".
 // A curve is { w, level } for a step, and { w, line: true } for the line.
+// That of another product also has rules: { trigger, span, rise, manner }.
 
 const NO_CURVE = Object.freeze({ w: 0 });
 const LINE = 31;
+const OWN_RULES = 32;
+const MAX_MILLIHERTZ = 65_535;
+const LAST_MANNER = 3;
 const MAX_WATTS = 1_000_000;
 
 // Writing. Each function returns a list of bytes, perhaps nested, for join to flatten.
@@ -12,7 +16,12 @@ const join = (...parts) => Buffer.concat(parts.flat(Infinity).map((part) => (typ
 // uint uses arithmetic, since JavaScript shifts only 32 bits.
 const uint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...uint(Math.floor(n / 128))]);
 const int = (n) => uint(n < 0 ? -2 * n - 1 : 2 * n);
-const curve = ({ w, line, level }) => (w ? [uint(w), uint(line ? LINE : level)] : uint(0));
+
+function curve({ w, line, level, rules }) {
+  if (!w) return uint(0);
+  const form = line ? LINE : level;
+  return (rules ? [w, form + OWN_RULES, rules.trigger, rules.span, rules.rise, rules.manner] : [w, form]).map(uint);
+}
 
 // flags sets bit 0 if its first argument is true, bit 1 if its second is, and so on.
 const flags = (...bits) => uint(bits.reduce((sum, bit, i) => (bit ? sum | (1 << i) : sum), 0));
@@ -50,6 +59,7 @@ class Reader {
 
   ms() { return this.uint(2 ** 32); }
   time() { return this.uint(2 ** 43); }
+  millihertz() { return this.uint(MAX_MILLIHERTZ); }
   string() { return this.bytes(this.uint()).toString(); }
   rest() { return this.bytes(this.#left.length); }
 
@@ -58,8 +68,11 @@ class Reader {
   curve() {
     const w = this.uint(MAX_WATTS);
     if (w === 0) return NO_CURVE;
-    const form = this.uint(LINE);
-    return form === LINE ? { w, line: true } : { w, level: form };
+    const form = this.uint(LINE + OWN_RULES);
+    const level = form % OWN_RULES;
+    const shape = level === LINE ? { w, line: true } : { w, level };
+    if (form < OWN_RULES) return shape;
+    return { ...shape, rules: { trigger: this.millihertz(), span: this.millihertz(), rise: this.millihertz(), manner: this.uint(LAST_MANNER) } };
   }
 
   // options returns a Reader of each value, by its tag.

@@ -28,7 +28,7 @@ import (
 )
 
 func deviceCommand() *cobra.Command {
-	return command.Group("device", "Enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(), resaveCommand(),
+	return command.Group("device", "Test, enrol, inspect, suspend and revoke devices", agentcli.KeygenCommand(), deviceTestCommand(), enrollCommand(), deviceShowCommand(), deviceListCommand(), deviceConfirmCommand(), resaveCommand(),
 		deviceSuspectsCommand(), deviceSuspendCommand(), deviceResumeCommand(), deviceResumeAllCommand(), deviceBarCommand(), deviceUnbarCommand(),
 		deviceMoveCommand(), deviceTagCommand(), deviceRerateCommand(), deviceForgetCommand(),
 		deviceRevokeCommand(), deviceRevokeListCommand(), deviceExcludeCommand(), deviceIncludeCommand())

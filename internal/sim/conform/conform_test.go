@@ -1,0 +1,124 @@
+package conform
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// example returns the folder of the JavaScript device.
+func example(t *testing.T) string {
+	t.Helper()
+	dir, err := filepath.Abs("../../../examples/js-device")
+	must(t, err)
+	if _, err := os.Stat(filepath.Join(dir, "node_modules/@hpke/core")); err != nil {
+		t.Skip("needs Node.js and the example's packages: npm ci --prefix examples/js-device")
+	}
+	return dir
+}
+
+func run(t *testing.T, o Options) []Result {
+	t.Helper()
+	results, err := Run(t.Context(), o)
+	must(t, err)
+	return results
+}
+
+func verdicts(results []Result) string {
+	var words []string
+	for _, r := range results {
+		words = append(words, r.Name+" "+string(r.Verdict))
+	}
+	return strings.Join(words, ", ")
+}
+
+func passesAll(t *testing.T, command ...string) {
+	t.Helper()
+	results := run(t, Options{Command: command, NeedProducts: true})
+	if len(results) != len(Rules()) {
+		t.Errorf("%d results for %d rules", len(results), len(Rules()))
+	}
+	for _, r := range results {
+		want := Passed
+		if r.trial == nil {
+			want = Unjudged
+		}
+		if r.Verdict != want {
+			t.Errorf("%s: %s: %s", r.Name, r.Verdict, r.Detail)
+		}
+	}
+}
+
+func TestTheJavaScriptDevicePasses(t *testing.T) {
+	t.Parallel()
+	passesAll(t, "node", filepath.Join(example(t), "harness.js"))
+}
+
+func TestABasicDeviceFailsOnlyIfProductsAreNeeded(t *testing.T) {
+	t.Parallel()
+	o := Options{Command: plant(t, fault{"controller.js", "telemetry: ackOnly ?", "telemetry: true ?"}), Only: []string{"line", "fcr-d-line"}}
+	if got := verdicts(run(t, o)); got != "line pass, fcr-d-line skipped" {
+		t.Error(got)
+	}
+	o.NeedProducts = true
+	if got := verdicts(run(t, o)); got != "line pass, telemetry fail, fcr-d-line blocked" {
+		t.Error(got)
+	}
+}
+
+func TestAFaultIsBlamedOnItsOwnRule(t *testing.T) {
+	t.Parallel()
+	got := verdicts(run(t, Options{Command: plant(t, planted["seal"]), Only: []string{"line", "theft"}}))
+	if got != "seal fail, line blocked, theft blocked" {
+		t.Error(got)
+	}
+}
+
+func TestAHarnessThatCannotBeRunIsNoVerdict(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{
+		"echo no such chip >&2":                  "no such chip",
+		"echo booting; cat":                      "write logs to standard error",
+		"echo send 192.0.2.1:5683 xyz; cat":      "send ADDRESS HEX",
+		"while true; do echo power 1; done; cat": `with no "done"`,
+	} {
+		results, err := Run(t.Context(), Options{Command: []string{"sh", "-c", script}})
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %s and %v, want an error with %q", script, verdicts(results), err, want)
+		}
+	}
+}
+
+func TestFirmwareThatDoesNothingPassesNothing(t *testing.T) {
+	t.Parallel()
+	for _, r := range run(t, Options{Command: []string{"sh", "-c", "while read line; do echo done; done"}}) {
+		if r.Verdict == Passed || r.Verdict == Skipped {
+			t.Errorf("%s: %s", r.Name, r.Verdict)
+		}
+	}
+}
+
+func TestEachRuleHasItsOwnNameAndLinksToASection(t *testing.T) {
+	text, err := os.ReadFile("../../../docs/protocol.md")
+	must(t, err)
+	sections, names := map[string]bool{}, map[string]bool{}
+	for line := range strings.Lines(string(text)) {
+		if strings.HasPrefix(line, "#") {
+			sections[page+strings.ReplaceAll(strings.ToLower(strings.Trim(line, "# \n")), " ", "-")] = true
+		}
+	}
+	for _, r := range Rules() {
+		if !sections[r.Link] || names[r.Name] {
+			t.Errorf("%s is named twice, or %s is no section", r.Name, r.Link)
+		}
+		names[r.Name] = true
+	}
+}
