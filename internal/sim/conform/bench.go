@@ -3,6 +3,7 @@ package conform
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,9 +26,10 @@ const (
 	// leeway is allowed on power. It is 2% of the share, which lets a battery ignore a few millihertz of noise.
 	leeway = share / 50
 
-	nominal unit.Millihertz = 50_000
-	deep    unit.Millihertz = 49_400
-	unread  unit.Millihertz = 0
+	nominal  unit.Millihertz = 50_000
+	fullLine unit.Millihertz = 49_500
+	deep     unit.Millihertz = 49_400
+	unread   unit.Millihertz = 0
 )
 
 // A bench is one trial's home, grid and cluster. Its times count from the start of the trial.
@@ -39,6 +41,7 @@ type bench struct {
 	dir     string
 
 	harness     *harness
+	answered    bool // any line of this trial, so the harness can be run
 	now, booted time.Duration
 	frequency   unit.Millihertz
 	watts       unit.Watts
@@ -87,7 +90,9 @@ func (b *bench) cutPower() {
 
 func (b *bench) tell(format string, args ...any) {
 	actions, err := b.harness.tell(fmt.Sprintf(format, args...))
+	b.mustFor("no-crash", !b.answered || !errors.Is(err, errEnded), "%v", err)
 	b.abandonOn(err)
+	b.answered = true
 	for _, a := range actions {
 		if a.address == "" {
 			b.watts = a.watts
@@ -220,7 +225,11 @@ func (b *bench) endsAt(due time.Duration) {
 func (b *bench) dip(length time.Duration) time.Duration {
 	crossed := b.now + filterDelay
 	b.play(deep, second)
-	b.mustFor("full-power", b.giving(share), "after 1 s at %v it gives %d W, and owes %d W", deep, b.watts, share)
+	rule := "full-power"
+	if b.terms.Curve.Shape == plan.Line && b.watts > share {
+		rule = "line"
+	}
+	b.mustFor(rule, b.giving(share), "after 1 s at %v it gives %d W, and owes %d W", deep, b.watts, share)
 	b.run(length - second)
 	return crossed
 }

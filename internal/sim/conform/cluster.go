@@ -30,10 +30,12 @@ const (
 	interval = 5 * second
 
 	// Rules 13 and 15 work these out from the id, which has a second slot.
-	secondSlot   = plan.Slot(id / 44_800 / 3 % 128)
-	restoreDelay = (350*time.Duration(secondSlot) + time.Duration(id%350)) * time.Millisecond
-	ownMoment    = time.Duration(id%75_000) * time.Millisecond
-	restAfter    = 5*second + time.Duration(id%10_000)*time.Millisecond
+	secondSlot    = plan.Slot(id / 44_800 / 3 % 128)
+	restoreDelay  = (350*time.Duration(secondSlot) + time.Duration(id%350)) * time.Millisecond
+	firstDelay    = time.Duration(id%44_800) * time.Millisecond
+	fallbackDelay = time.Duration(id%45_000) * time.Millisecond
+	ownMoment     = time.Duration(id%75_000) * time.Millisecond
+	restAfter     = 5*second + time.Duration(id%10_000)*time.Millisecond
 
 	// start is the cluster's time when a trial begins.
 	start unit.UTC = 1_767_225_600_000
@@ -63,6 +65,8 @@ type cluster struct {
 	delay    time.Duration // of each answer
 	// revocation, unless nil, answers every hello.
 	revocation *handshake.Revocation
+	// lastOption is added to every reply as it is.
+	lastOption []byte
 	// always changes every reply, and then edit does.
 	always, edit func(*request, *checkin.Reply)
 
@@ -199,7 +203,9 @@ func (b *bench) serve(node uint16, sealed []byte) []byte {
 	}
 	b.requests = append(b.requests, q)
 	reply := b.reply(q)
-	return seal.AppendReply(nil, key, q.iv.Request(), reply.Append(nil))
+	body := reply.Append(nil)
+	body = slices.Insert(body, len(body)-1, b.lastOption...) // before the zero that ends the options
+	return seal.AppendReply(nil, key, q.iv.Request(), body)
 }
 
 func (b *bench) reply(q *request) checkin.Reply {

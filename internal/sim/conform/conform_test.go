@@ -1,10 +1,15 @@
 package conform
 
 import (
+	"context"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func must(t *testing.T, err error) {
@@ -80,6 +85,49 @@ func TestAFaultIsBlamedOnItsOwnRule(t *testing.T) {
 	if got != "seal fail, line blocked, theft blocked" {
 		t.Error(got)
 	}
+}
+
+func TestACrashSpoilsOnlyItsOwnTrial(t *testing.T) {
+	t.Parallel()
+	unguarded := fault{"link.js", "await orNothing(() => protocol.openDirectory(this.#credential.authority, bytes))", "protocol.openDirectory(this.#credential.authority, bytes)"}
+	got := verdicts(run(t, Options{Command: plant(t, unguarded), Only: []string{"forged-directory", "line"}}))
+	if got != "no-crash fail, forged-directory blocked, line pass" {
+		t.Error(got)
+	}
+}
+
+func TestAPowerCutReachesFirmwareBehindAScript(t *testing.T) {
+	t.Parallel()
+	savesOnExit := plant(t, fault{"harness.js", "fs.ftruncateSync(stateFile, fs.writeSync(stateFile, JSON.stringify(this.state), 0));", ""},
+		fault{"harness.js", "\nmain();", "\nmain().then(() => fs.writeSync(stateFile, JSON.stringify(disk.state), 0));"})
+	script := append([]string{"sh", "-c", `"$@"; exit`, "sh"}, savesOnExit...)
+	if got := verdicts(run(t, Options{Command: script, Only: []string{"boot-count"}})); got != "boot-count fail" {
+		t.Error(got)
+	}
+}
+
+// The firmware hangs with a named pipe open, so its end is the pipe's.
+func TestAnInterruptEndsHungFirmwareBehindAScript(t *testing.T) {
+	t.Parallel()
+	pipe := filepath.Join(t.TempDir(), "pipe")
+	must(t, syscall.Mkfifo(pipe, 0o600))
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := Run(ctx, Options{Command: []string{"sh", "-c", `sleep 600 > "$0"; exit`, pipe}})
+		ended <- err
+	}()
+	firmware, err := os.Open(pipe)
+	must(t, err)
+	defer firmware.Close()
+	interrupt()
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the run ended with %v", err)
+	}
+	must(t, firmware.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadAll(firmware)
+	must(t, err)
 }
 
 func TestAHarnessThatCannotBeRunIsNoVerdict(t *testing.T) {

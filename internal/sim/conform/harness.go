@@ -11,8 +11,10 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
+	"prearm/internal/sim/proc"
 	"prearm/protocol/unit"
 )
 
@@ -24,6 +26,8 @@ const (
 	// lastWords is how many bytes of its standard error are kept, to show if it dies.
 	lastWords = 600
 )
+
+var errEnded = errors.New("it ended")
 
 // A harness is one boot of the firmware: a process that answers each line with what it did, and then "done".
 type harness struct {
@@ -45,6 +49,9 @@ func startHarness(ctx context.Context, command []string, dir string) (*harness, 
 	h := &harness{cmd: exec.CommandContext(ctx, command[0], command[1:]...)}
 	h.cmd.Env = append(os.Environ(), "PREARM_DEVICE_DIR="+dir)
 	h.cmd.Stderr, h.cmd.WaitDelay = &h.stderr, time.Second
+	// The command may be a script, and the firmware its child.
+	h.cmd.SysProcAttr = proc.TiedToParent()
+	h.cmd.Cancel = func() error { return syscall.Kill(-h.cmd.Process.Pid, syscall.SIGKILL) }
 	in, err := h.cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -61,10 +68,13 @@ func startHarness(ctx context.Context, command []string, dir string) (*harness, 
 	return h, nil
 }
 
-// kill ends the process with no warning, as a power cut would.
+// kill ends the process and those that it started with no warning, as a power cut would.
 func (h *harness) kill() {
+	if h.cmd.ProcessState != nil {
+		return // its id may be another's by now
+	}
 	h.watchdog.Stop()
-	_ = h.cmd.Process.Kill() // it may have ended by itself
+	_ = h.cmd.Cancel() // they may have ended by themselves
 	h.in.Close()
 	_ = h.cmd.Wait()
 }
@@ -99,7 +109,7 @@ func (h *harness) whySilent(line string) error {
 		return errors.New("it wrote a line of over 64 kB")
 	}
 	h.kill()
-	return fmt.Errorf("it ended before it had answered %.40q, and its standard error ended with %q", line, strings.TrimSpace(string(h.stderr)))
+	return fmt.Errorf("%w before it had answered %.40q, and its standard error ended with %q", errEnded, line, strings.TrimSpace(string(h.stderr)))
 }
 
 func parseAction(words []string) (a action, ok bool) {

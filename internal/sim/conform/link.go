@@ -7,8 +7,9 @@ import (
 	"prearm/protocol/handshake"
 )
 
-// linkRules are those of getting a request answered. The first four are also judged on every message of every trial.
+// linkRules are those of getting a request answered. The first five are also judged all through every trial.
 var linkRules = []Rule{
+	rule("no-crash", "extreme-values", "It does not end by itself, whatever it is sent.", func(b *bench) { b.join(); b.run(2 * interval) }),
 	rule("coap", "transport", "Each message is a confirmable POST to a listed node.", func(b *bench) { b.join() }),
 	rule("handshake", "the-handshake", "It fetches the directory and a traffic key.", func(b *bench) { b.join() }),
 	rule("seal", "the-seal", "Each request is sealed under the traffic key, and names its first node.", func(b *bench) { b.join(); b.run(2 * interval) }),
@@ -84,6 +85,11 @@ var linkRules = []Rule{
 		p := b.grant()
 		b.answerOnce(func(a *checkin.Reply) { a.Plan, a.Number = p, a.Number-1 })
 		b.must(b.next().Version != p.Version, "it took the grant of a reply with another number")
+	}),
+	rule("unknown-option", "bodies", "It skips an option whose tag it does not know.", func(b *bench) {
+		b.arm(step)
+		b.lastOption, b.terms.Curve = []byte{0xc8, 0x01, 3, 0, 1, 0xff}, line // tag 200, with three bytes
+		b.awaitPlan(b.rule)
 	}),
 	rule("resend", "the-seal", "A resend has the same plaintext and request id, the next attempt, and 160 bytes.", func(b *bench) {
 		for i, q := range b.goDeaf() {

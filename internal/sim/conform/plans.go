@@ -9,7 +9,27 @@ import (
 
 // planRules are those of taking and holding plans.
 var planRules = []Rule{
-	rule("take-plan", "plans", "It offers its power, takes a grant, and names it (rule 5).", func(b *bench) { b.arm(step) }),
+	rule("take-plan", "plans", "It offers its power, takes a grant, and names it (rule 5).", func(b *bench) {
+		b.arm(step)
+		offer := b.next().Offer
+		b.must(offer <= rating, "it offers %d W, and can give only %d W", offer, rating)
+	}),
+	rule("empty-plan", "reply", "It takes a plan of no watts, and then gives nothing.", func(b *bench) {
+		b.arm(step)
+		b.terms.Curve = plan.Curve{}
+		b.awaitPlan(b.rule)
+		b.keeps(deep, 0, 2*second)
+	}),
+	rule("long-version", "bodies", "It takes and names a version of over 32 bits.", func(b *bench) {
+		b.credential.Envelope.Jump = 1 << 32
+		b.arm(step)
+		b.granting = false
+		p := b.grant()
+		p.Version += 1 << 32
+		b.answerOnce(func(a *checkin.Reply) { a.Plan = p })
+		named := b.next().Version
+		b.must(named == p.Version, "it was granted version %d, and names %d", p.Version, named)
+	}),
 	rule("version-order", "plans", "It takes only a version that is above all before (rule 5).", func(b *bench) {
 		b.arm(step)
 		b.must(!b.takes(func(p *plan.Plan) { p.Version, p.Curve = 1, line }), "it took version 1 a second time")
@@ -23,15 +43,23 @@ var planRules = []Rule{
 	}),
 	rule("lease-end", "plans", "A lease counts from the first sending of the request, and its plan ends with it (rule 6).", func(b *bench) {
 		b.arm(step)
-		b.granting, b.delay = false, 800*time.Millisecond
+		b.granting, b.deaf = false, true
 		p := b.grant()
 		p.Lease = 20 * second
-		ends := b.answerOnce(func(a *checkin.Reply) { a.Plan = p }).at + p.Lease
-		b.delay = 0
+		first := b.next()
+		ends := first.at + p.Lease
+		// Only a resend is answered, and slowly.
+		b.deaf, b.delay = false, 500*time.Millisecond
+		b.always = func(q *request, a *checkin.Reply) {
+			if q.first == first {
+				a.Plan = p
+			}
+		}
 		q := b.next()
-		b.must(q.Version == p.Version && within(q.at+q.Left, ends-slack/2, slack/2), "it says that its lease ends at %v, and that is at %v", q.at+q.Left, ends)
+		b.mustFor("resend", q.Version == p.Version, "it has not taken the grant that answered a resend")
+		b.must(within(q.at+q.Left, ends-slack/2, slack/2), "it says that its lease ends at %v, and that is at %v", q.at+q.Left, ends)
 		b.run(ends - b.now)
-		b.play(deep, second)
+		b.play(fullLine, second)
 		b.must(b.watts <= fallback, "it gives %d W by a plan whose lease is over", b.watts)
 	}),
 	rule("reboot-voids", "plans", "A reboot voids the lease (rule 6).", func(b *bench) {
@@ -39,7 +67,7 @@ var planRules = []Rule{
 		b.granting = false
 		q := b.join()
 		b.must(q.Left == 0 && q.Curve.Watts == 0, "after a reboot it states %d W, with %v left", q.Curve.Watts, q.Left)
-		b.play(deep, 2*second)
+		b.play(fullLine, 2*second)
 		b.must(b.watts <= fallback, "it gives %d W by a plan of the last boot", b.watts)
 	}),
 	rule("confirm", "plans", "On confirm it acknowledges at once (rule 7).", func(b *bench) {

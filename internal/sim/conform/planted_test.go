@@ -12,6 +12,7 @@ type fault struct{ file, old, new string }
 
 // planted has a fault for each rule, which that rule's own trial must find.
 var planted = map[string]fault{
+	"no-crash":          {"controller.js", "this.#plans.take(", "this.plans.take("},
 	"coap":              {"transport.js", "confirmable: true", "confirmable: false"},
 	"handshake":         {"protocol.js", "HELLO_BYTES = 600", "HELLO_BYTES = 500"},
 	"seal":              {"link.js", "gateway.number % 256", "0"},
@@ -27,12 +28,15 @@ var planted = map[string]fault{
 	"nonce":             {"controller.js", "randomInt(1, 2 ** 32)", "(7)"},
 	"restart":           {"controller.js", "this.#countBoot(reply.restart)", "this.#countBoot(reply.restart + 1)"},
 	"reply-number":      {"link.js", " || reply.sequence !== sequence", ""},
+	"unknown-option":    {"wire.js", "if (tag <= previous)", "if (tag <= previous || tag > 127)"},
 	"resend":            {"protocol.js", "RESEND_BYTES = 160", "RESEND_BYTES = 0"},
 	"resend-turns":      {"gateways.js", "return this.#turns.shift()", "return this.#home"},
 	"give-up":           {"controller.js", "const REQUEST_LIFE = 10_000", "const REQUEST_LIFE = 20_000"},
 	"change-gateway":    {"gateways.js", "stayedTooLong && other !== undefined", "false"},
 
 	"take-plan":        {"controller.js", "if (taken) this.#take(grant, sentAt);", ""},
+	"empty-plan":       {"protocol.js", "if (reply.grant?.curve.w > 0)", "if (reply.grant)"},
+	"long-version":     {"plans.js", "this.#kept, { version,", "this.#kept, { version: version >>> 0,"},
 	"version-order":    {"plans.js", "version > this.version", "true"},
 	"version-kept":     {"controller.js", "this.#sync(); // rules 5 and 16", "// rules 5 and 16"},
 	"lease-end":        {"plans.js", "sentAt + lease", "this.#now() + lease"},
@@ -52,6 +56,8 @@ var planted = map[string]fault{
 	"line":          {"curves.js", "span: 300", "span: 320"},
 	"stair":         {"respond.js", "[300, 3600, Infinity]", "[300, 300, Infinity]"},
 	"fallback":      {"plans.js", "Math.min(fallback.w, envelope.fallback_w)", "0"},
+	"fallback-end":  {"respond.js", "if (version === 0) return this.#stagger", "if (version === 0) return 0"},
+	"restore-slot":  {"respond.js", "isSecond ? restore : first", "restore"},
 	"sustain":       {"respond.js", "ownMoment + windows * window", "at + terms.sustain"},
 	"owner-limit":   {"respond.js", " || this.#battery.atReserve", ""},
 	"rest":          {"respond.js", "REST_DELAY = 5000", "REST_DELAY = 50_000"},
@@ -63,6 +69,7 @@ var planted = map[string]fault{
 
 	"release":       {"band.js", "RELEASE_DELAY = 1000", "RELEASE_DELAY = 500"},
 	"report":        {"respond.js", "depth: this.#trigger - this.#lowest", "depth: 50_000 - this.#lowest"},
+	"report-number": {"reports.js", "this.#passedAtBoot = ", "this.#kept.number = 0; this.#passedAtBoot = "},
 	"report-energy": {"respond.js", "(point[1] + previous[1])) / 2", "(point[1] + previous[1])) / 1.9"},
 	"report-date":   {"reports.js", "shift(fix.time, at - fix.at)", "fix.time"},
 	"report-proof":  {"tags.js", "'prearm pair'", "'prearm pairs'"},
@@ -106,6 +113,39 @@ func TestEachRuleFailsOnAPlantedFault(t *testing.T) {
 			}
 			t.Log(results[0].Detail)
 		})
+	}
+}
+
+// Each of these once passed every trial.
+func TestSlipsThatMakersWriteAreNamed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name, trial, want string
+		fault
+	}{
+		{"a lease from the last resend", "lease-end", "lease-end fail", fault{"link.js", "open.keys.add(key);", "open.keys.add(key); open.sentAt = this.#now();"}},
+		{"energy in 32 bits", "fcr-d-endurance", "report-energy fail, fcr-d-endurance blocked", fault{"respond.js", "Math.round(this.#millijoules)", "this.#millijoules & 0x7fffffff"}},
+		{"an offer over the rating", "take-plan", "take-plan fail", fault{"harness.js", "limit: credential.rating_w", "limit: 10 * credential.rating_w"}},
+		{"a fallback with no end", "fallback-end", "fallback-end fail", fault{"plans.js", "Math.min(Math.max(this.sustain, leastSustain), hold - RESTORE_WINDOW)", "1e9"}},
+		{"the share as baseline", "report", "report fail", fault{"respond.js", "baseline: 0", "baseline: this.#terms.curve.w"}},
+		{"the duration as to_full", "report", "report fail", fault{"respond.js", "toFull: this.#toFull", "toFull: this.#power.at(-1)[0]"}},
+		{"one nonce for all reports", "report-number", "report-number fail", fault{"reports.js", "nonce: this.#nonce", "nonce: '00000001'"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			if got := verdicts(run(t, Options{Command: plant(t, c.fault), Only: []string{c.trial}})); got != c.want {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+func TestALineThatPassesFullPowerFailsNoOtherRule(t *testing.T) {
+	t.Parallel()
+	unbounded := fault{"curves.js", "/ span, 0), 1)", "/ span, 0), 9)"}
+	got := verdicts(run(t, Options{Command: plant(t, unbounded), Only: []string{"lease-end", "reboot-voids", "full-power", "rest"}}))
+	if got != "lease-end pass, reboot-voids pass, full-power pass, line fail, rest blocked" {
+		t.Error(got)
 	}
 }
 

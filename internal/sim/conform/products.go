@@ -75,10 +75,12 @@ var productRules = []Rule{
 		b.recover()
 		b.must(b.nextReport().Reports[0].Curve == fcrD, "its report does not give the curve with its four values")
 	}),
-	productRule("fcr-d-endurance", "Under nordic-fcr-d-up it gives full power for 20 minutes.", func(b *bench) {
+	productRule("fcr-d-endurance", "Under nordic-fcr-d-up it gives full power for 20 minutes, and reports all of that.", func(b *bench) {
 		b.terms.Sustain = contract.FCRDUp.Endurance
 		b.armWide(fcrD)
 		b.endsAt(ownMomentAfter(b.dip(second), b.terms.Sustain))
+		b.recover()
+		b.accountsForAll(b.nextReport().Reports[0]) // which is over 2³¹ mJ
 	}),
 	productRule("own-release", "A response ends at its own curve's release, and the next crossing begins another.", func(b *bench) {
 		b.armWide(step)

@@ -24,7 +24,7 @@ var reportRules = []Rule{
 		q := b.nextReport()
 		b.must(!q.Frozen && within(q.at, released, atOnce), "it reported at %v, and the release was at %v", q.at, released)
 	}),
-	rule("report", "report", "A report gives the plan, the depth and the duration.", func(b *bench) {
+	rule("report", "report", "A report gives the plan, the depth, the duration, the baseline and the time to full power.", func(b *bench) {
 		b.arm(step)
 		crossed, version := b.dip(4*second), b.version
 		released := b.recover()
@@ -33,6 +33,29 @@ var reportRules = []Rule{
 		b.must(r.Depth == 49_800-deep, "its depth is %d mHz, in a dip to %v", r.Depth, deep)
 		b.must(within(r.Duration, released-crossed, slack), "its duration is %v, and the activation lasted %v", r.Duration, released-crossed)
 		b.must(!r.LateStart && !r.EarlyEnd, "it says late_start or early_end of a dip that it saw whole")
+		b.must(within(r.Baseline, 0, leeway), "its baseline is %d W, and the battery drew nothing at rest", r.Baseline)
+		var took time.Duration
+		for b.given[(crossed+took)/tick] < share.Percent(90) {
+			took += tick
+		}
+		b.must(within(r.ToFull, took, slack), "its to_full is %v, and it took %v", r.ToFull, took)
+	}),
+	rule("report-number", "report", "Each dip has a report, with its boot's nonce and the next number, across reboots.", func(b *bench) {
+		var number checkin.ReportNumber
+		for _, dips := range []int{2, 1} {
+			nonce := b.join().Nonce
+			b.mustFor("nonce", nonce != 0, "its first request has no nonce")
+			b.awaitPlan("take-plan")
+			for range dips {
+				b.dip(2 * second)
+				b.recover()
+				r := b.nextReport().Reports[0]
+				number++
+				b.must(r.Number == number, "the report of dip %d has the number %d", number, r.Number)
+				b.must(r.Nonce == nonce, "its report has the nonce %#x, and its boot %#x", r.Nonce, nonce)
+				b.run(restoreDelay + interval)
+			}
+		}
 	}),
 	rule("report-energy", "responding", "A report's energy and line of power are what it gave (rule 18).", func(b *bench) {
 		b.arm(line)
@@ -40,11 +63,7 @@ var reportRules = []Rule{
 		b.play(49_650, 15*second)
 		b.recover()
 		r := b.nextReport().Reports[0]
-		var given unit.Millijoules
-		for _, watts := range b.given {
-			given += watts.For(tick)
-		}
-		b.must(within(r.Energy, given, given/50), "it reports %v J, and gave %v J", r.Energy, given)
+		b.accountsForAll(r)
 		for _, after := range []time.Duration{second, 4 * second, 7 * second, 18 * second} {
 			stated, gave := powerAt(r.Power, after), b.given[(crossed+after)/tick]
 			b.must(within(stated, gave, share/100), "its line has %d W at %v from the crossing, when it gave %d W", stated, after, gave)
@@ -123,6 +142,15 @@ func (b *bench) firstReport() *request {
 	b.dip(2 * second)
 	b.recover()
 	return b.nextReport()
+}
+
+// accountsForAll requires that a report has the energy of the whole trial.
+func (b *bench) accountsForAll(r checkin.Report) {
+	var given unit.Millijoules
+	for _, watts := range b.given {
+		given += watts.For(tick)
+	}
+	b.mustFor("report-energy", within(r.Energy, given, given/50), "it reports %v J, and gave %v J", r.Energy, given)
 }
 
 func (b *bench) sendsAgain(r checkin.Report, which string) {

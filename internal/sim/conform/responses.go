@@ -45,6 +45,22 @@ var responseRules = []Rule{
 		b.reaches(49_650, fallback/2)
 		b.reaches(deep, fallback)
 	}),
+	rule("fallback-end", "responding", "A response on the fallback ends after the sustain time, or after its own delay from the release (rules 13 and 15).", func(b *bench) {
+		b.granting, b.credential.Sustain = false, 30
+		b.credential.Fallback.Shape = "step" // since a line gives nothing by the time of its release
+		dipAfterBoot := func() (crossed time.Duration) {
+			b.frequency = nominal
+			b.join()
+			b.run(2 * second)
+			crossed = b.now + filterDelay
+			b.play(deep, 2*second)
+			b.mustFor("fallback", b.giving(fallback), "at %v it gives %d W, and owes %d W", deep, b.watts, fallback)
+			return crossed
+		}
+		b.endsAt(ownMomentAfter(dipAfterBoot(), 30*second))
+		dipAfterBoot()
+		b.endsAt(b.recover() + fallbackDelay)
+	}),
 	rule("sustain", "responding", "A response outlasts its lease, and ends at its own moment after the sustain time (rule 13).", func(b *bench) {
 		b.terms.Lease, b.terms.Sustain = 20*second, 30*second
 		b.arm(step)
@@ -94,6 +110,12 @@ var responseRules = []Rule{
 		b.endsAt(released + restoreDelay)
 		b.run(atOnce)
 		b.must(b.requests[len(b.requests)-1].Holding.Watts == 0, "it has not told of the end of holding")
+	}),
+	rule("restore-slot", "responding", "It restores in its first slot if the plan names one that is not its second (rule 15).", func(b *bench) {
+		b.terms.Restore = secondSlot + 1
+		b.arm(step)
+		b.dip(2 * second)
+		b.endsAt(b.recover() + firstDelay)
 	}),
 	rule("no-readings", "responding", "With no readings it offers nothing, keeps its power, and after 10 s ends the activation (rule 10).", func(b *bench) {
 		b.arm(step)

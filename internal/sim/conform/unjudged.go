@@ -17,6 +17,7 @@ var unjudgedRules = []Rule{
 	untried("changing-nodes", "the-directory", "It follows a long directory, gateways and a new credential."),
 	untried("other-grids", "other-products", "It mirrors the high side and follows a 60 Hz grid, or refuses their credentials."),
 	untried("optional-parts", "reply", "Any of these that it uses is right: signposts, later fallbacks, pacing, slow, tests and managed batteries."),
+	untried("continuous", "a-continuous-product", "If it serves FCR-N or another continuous product, it keeps that plan, its line, its trace and its tallies."),
 }
 
 func unseen(name, section, says, why string) Rule {

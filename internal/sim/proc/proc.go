@@ -61,7 +61,7 @@ func Start(c Command) (*Process, error) {
 	}
 	defer log.Close()
 	p := &Process{cmd: exec.Command(c.Path, c.Args...), log: c.Log, done: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, tiedToParent()
+	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, TiedToParent()
 	p.cmd.Env = append(os.Environ(), c.Env...)
 	if p.Stdin, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err

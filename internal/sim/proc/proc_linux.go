@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func tiedToParent() *syscall.SysProcAttr {
+// TiedToParent puts a child in a process group of its own, and ends it if its parent is killed.
+func TiedToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 

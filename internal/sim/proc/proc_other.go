@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Only Linux ends a child when its parent is killed outright.
-func tiedToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// TiedToParent puts a child in a process group of its own. Only Linux ends it when its parent is killed outright.
+func TiedToParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 // Cores returns the cores that this process may run on.
 func Cores() ([]int, error) { return nil, errors.New("only Linux can confine a process to cores") }
