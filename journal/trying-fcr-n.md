@@ -23,6 +23,7 @@ The nodes, agents and homes were those of `b9204055`. So the later changes to th
 | 22 | an agent and a simulated home moved | The agent's move took 60 s, and left its region of two homes short for 10 s. Each had one record of that quarter-hour |
 | 25 | a rise | The other cluster's pay factor was 0. The battery that was left held all the FCR-N, and could offer only 1.1 of the 2 kW sold downwards |
 | 27 to 33 | a backup, and a restore six minutes later, with all nodes down for the last two | Earlier logs and records were the same, byte for byte. The forgotten time was a gap, earned nothing, and was marked `undecided` |
+| 42 | a dip | Pay factor 1 in the simulated regions. It was 0 in the agents', where the move had left one battery for 5 kW of sales, as the status had warned |
 
 ## The separate sums
 
