@@ -226,7 +226,7 @@ Both checkers read the same new records, and share no code. [The checker's page]
 
 - **Seed 80 lacked 9% of a small upward energy.** Each change of leader begins a tally, and each tally was rounded to a whole watt of the quarter-hour, which is 900 J. So tallies of a few seconds lost all of theirs, in every home alike. A tally now takes over the remainder of the one before, and the fleet's figure went from 223 to 250 kJ, of a true 245.
   We guessed wrong twice. Rounding once could not explain a home with 4 W for 5.4. Then we blamed the sensor's noise, which turned the setpoint's sign while the battery's command stood still. A tally now goes by the command, but that was only 3 kJ of the 22, and the schedule passed by luck.
-- **Seed 87 judged a single tally**, by the mean error of rounding where its worst was due. And on real processes, the checker gave a region of 7,000 homes only a small one's time to send its tallies. Both are mended.
+- **Seed 87 judged a single tally**, by the mean error of rounding where its worst was due. And on real processes, the checker gave a region of 7,000 homes only a small one's time to send its tallies. Seed 27 held one home's log to 2 W, though a trace goes by 10 W. All three are mended.
 - A kept schedule costs CI three plays of half a minute. So it plays 9 and 80, and the audit plays the other sixteen.
 - Each of the four planted bugs, by itself, breaks its own rule.
 

@@ -17,6 +17,8 @@ const (
 	quarterEdge = 4 * time.Second
 	// logWithin is how early or late a second of the measured log may be: its date's doubt, and the second itself.
 	logWithin = 3 * time.Second
+	// logRounding is the worst for three homes, as when a sale ends: a trace has draw and baseline each to the nearest 10 W.
+	logRounding = 30
 	// scoreWithin is how far a score may be from the true error, as a part of the sale.
 	scoreWithin = 0.01
 	// talliesWithin is how long a connected home in a small fleet may keep a tally: its turn comes each minute, and then its check-in.
@@ -237,7 +239,7 @@ func (f *lineFleet) checkLogs() {
 				f.name(region), s.Armed, seconds(t), armed)
 			least, most := f.over(region, around, gives)
 			_, plans := f.over(region, around, inForce)
-			doubt := energyWithin*plans + max(plans-float64(s.Covered), 0) + 3*f.liars(region)
+			doubt := max(energyWithin*plans, logRounding) + max(plans-float64(s.Covered), 0) + 3*f.liars(region)
 			f.found.Energy.judge(least-doubt <= float64(s.Gives) && float64(s.Gives) <= most+doubt, "the log of %s has %d W at %s, and its homes gave %.0f to %.0f W",
 				f.name(region), s.Gives, seconds(t), least, most)
 		}
