@@ -212,7 +212,7 @@ Both checkers read the same new records, and share no code. [The checker's page]
 
 | run, in virtual time | held | error | other figures |
 |---|---|---|---|
-| `scenarios/fcr-n.yaml` | 99.6% | 0.33% | plans at most 102.0%; 96.6% logged; records 0.3% under the true energy |
+| `scenarios/fcr-n.yaml` | 99.6% | 0.34% | plans at most 102.0%; 96.6% logged; records 0.05% under the true energy |
 | a restore in the sale's fourth minute | 100% | 0.21% | no record missing; 54% logged |
 
 **A hundred schedules.** Of seeds 1 to 100 of `TestContinuousSchedules`, 44 have a wrong clock, 27 a cut, 26 a move, 24 reboots of homes, 23 a change of sale in a dip, 21 liars and 19 an upgrade. `TestFCRNOutlastsARestore` has the restore.
@@ -222,13 +222,13 @@ Both checkers read the same new records, and share no code. [The checker's page]
 | before the trail | 37 | 16 | all on `energy`, by the third finding above |
 | with the trail | 100 | 1 | seed 87, by the checker's mistake |
 | with the fixes to rooms | 43 | 2 | that, and seed 80 |
-| with tallies rounded once | 28 | 0 | |
+| with tallies rounded once | 100 | 2 | seeds 27 and 59, by one more of the checker's mistakes. Their histories pass now |
 
 - **Seed 80 lacked 9% of a small upward energy.** Each change of leader begins a tally, and each tally was rounded to a whole watt of the quarter-hour, which is 900 J. So tallies of a few seconds lost all of theirs, in every home alike. A tally now takes over the remainder of the one before, and the fleet's figure went from 223 to 250 kJ, of a true 245.
   We guessed wrong twice. Rounding once could not explain a home with 4 W for 5.4. Then we blamed the sensor's noise, which turned the setpoint's sign while the battery's command stood still. A tally now goes by the command, but that was only 3 kJ of the 22, and the schedule passed by luck.
-- **Seed 87 judged a single tally**, by the mean error of rounding where its worst was due. And on real processes, the checker gave a region of 7,000 homes only a small one's time to send its tallies. Seed 27 held one home's log to 2 W, though a trace goes by 10 W. All three are mended.
-- A kept schedule costs CI three plays of half a minute. So it plays 9 and 80, and the audit plays the other sixteen.
-- Each of the four planted bugs, by itself, breaks its own rule.
+- **Seed 87 judged a single tally**, by the mean error of rounding where its worst was due. And on real processes, the checker gave a region of 7,000 homes only a small one's time to send its tallies. Seeds 27 and 59 held the last homes' log to a few watts, though a trace goes by 10 W. All three are mended.
+- A kept schedule costs CI three plays of half a minute. So it plays 9 and 80, and the audit plays the other seventeen.
+- Each of the four planted bugs, by itself, breaks its own rule. The second checker passed every tenth seed, and `scenarios/fcr-n.yaml`.
 
 **The wait in a storm.** `scenarios/busy-fcr-n.yaml` ran at `--scale 0.2 --node-cores 1 --hosts 4`, which is 149,240 homes, of which about 79,000 sold FCR-N. Each seed ran with and without it at the same time, on the halves of 32 cores, which swapped for the second.
 

@@ -42,7 +42,7 @@ func TestContinuousSchedules(t *testing.T) {
 	})
 }
 
-// Each takes half a minute, so CI plays only one for each bug. Schedule 87 was the checker's mistake, as 27 was later. The rest failed as 9 did.
+// Each takes half a minute, so CI plays only one for each bug. Schedules 59 and 87 were the checker's mistakes, as 27 was later. The rest failed as 9 did.
 func TestContinuousSchedulesThatOnceFailed(t *testing.T) {
 	depth.SkipUnlessAudit(t)
 	paths, err := filepath.Glob("testdata/audited/*.yaml")
