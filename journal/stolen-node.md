@@ -38,6 +38,18 @@ The gateway watches, and not the shard, because it sees the sender's address, an
 It also went off after an outage, when requests that had queued were refused behind their homes' later ones. So a request that has waited proves nothing, and a number may rise by one a second.
 A thief who forges requests for under 2% of the homes, or who raises each number by only a little, raises no alarm.
 
+### One home at several gateways
+
+A liar can make itself look impersonated at every gateway, and their counts were added. In [a trial](trying-fcr-n.md), about seven liars among 600 homes raised the alarm, as "at least 30 homes".
+
+| Option | Verdict |
+|---|---|
+| Take the largest count | It is a true lower bound, but a thief's victims are spread over the gateways. With five, the alarm could need 10% of the homes. A gateway remembers 16,384, so a fleet of a million would never get it. |
+| Each gateway names all its homes | It is exact, but adds about 300 kB to each node's status, in the middle of a theft. |
+| Each names its 256 lowest ids | Chosen. Up to that many it is exact. Beyond, each name stands for an equal part of its gateway's count, and the alarm goes by that estimate. The figure that is shown stays a lower bound. |
+
+Liars who are really 2% of the homes, and three at least, still raise the alarm. Nothing tells them from a thief's victims.
+
 ## Floods
 
 A gateway asked homes to renew their keys only if there was no storm and its queue of hellos was short. Anyone could hold either condition false for ever.

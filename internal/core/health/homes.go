@@ -10,6 +10,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
 	"prearm/internal/core/shard"
+	"prearm/protocol/checkin"
 	"prearm/protocol/unit"
 )
 
@@ -22,6 +23,8 @@ const (
 	// homes, and this many at least.
 	impersonatedPercent = 2
 	leastImpersonated   = 3
+	// MaxNamed bounds the impersonated homes that a gateway names.
+	MaxNamed = 256
 
 	// Homes renew their keys within a few minutes of a rotation. If over oldKeyPercent
 	// have not done so after renewalTime, something stops them.
@@ -36,6 +39,8 @@ type Homes struct {
 	Active, OldKeys int
 	// Impersonated homes have had requests sent in their names by someone else.
 	Impersonated int
+	// Lowest are the lowest ids among them, [MaxNamed] at most. They show how far two gateways have counted the same homes.
+	Lowest []checkin.DeviceID `json:",omitempty"`
 	// Impersonator is the address from which most of those came, if any came through this gateway.
 	Impersonator netip.AddrPort
 	// SupersededBy, unless zero, is a newer directory than this node has, which a hello has lately named. Anyone can send one.
@@ -60,14 +65,15 @@ func (shards Shards) lackHomes(t topology.Topology) bool {
 // homeWarnings warns of what the nodes' gateways have noticed about the homes.
 func homeWarnings(c *fleet.Config, nodes Nodes, shards Shards, now unit.UTC) []api.Warning {
 	var w Warnings
-	var active, oldKeys, impersonated, superseded, planned int
+	var active, oldKeys, superseded, planned int
+	var impersonated headcount
 	var source string
 	var held uint64
 	for _, n := range c.Topology.Members() {
 		homes := nodes[n.ID].Homes
 		active += homes.Active
 		oldKeys += homes.OldKeys
-		impersonated += homes.Impersonated
+		impersonated.add(homes.Impersonated, homes.Lowest)
 		if homes.SupersededBy != 0 {
 			superseded++
 			held = max(held, homes.SupersededBy)
@@ -89,9 +95,9 @@ func homeWarnings(c *fleet.Config, nodes Nodes, shards Shards, now unit.UTC) []a
 		w.Add("directory_superseded", api.Critical, "", remedy,
 			"Homes say that they hold a newer directory than this cluster's, and would then believe none of its nodes.")
 	}
-	if impersonated >= leastImpersonated && impersonated*100 >= active*impersonatedPercent {
+	if sure, likely := impersonated.homes(); sure >= leastImpersonated && likely*100 >= active*impersonatedPercent {
 		w.Add("homes_impersonated", api.Critical, "", "Follow docs/guides/stolen-node.md.",
-			"Someone has sent requests in the names of at least %d homes, which takes a node's secrets.%s", impersonated, source)
+			"Someone has sent requests in the names of at least %d homes, which takes a node's secrets.%s", sure, source)
 	}
 	if secrets := c.Keys.Secrets; len(secrets) > 1 && oldKeys*100 > active*oldKeyPercent {
 		if age := now.Sub(secrets[len(secrets)-1].Made); age > renewalTime {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"prearm/protocol/checkin"
@@ -76,15 +77,15 @@ func (w *impersonations) forget(keys *Keys, now unit.Instant) {
 	maps.DeleteFunc(w.confirmed, olderThan(impersonationMemory))
 }
 
-// count returns how many leaps have been confirmed since the secrets were last destroyed, and the address
-// from which most of them came, if any is known.
-func (w *impersonations) count(keys *Keys) (homes int, commonest netip.AddrPort) {
+// list returns the homes whose leaps have been confirmed since the secrets were last destroyed, in order, and the address
+// from which most of those came, if any is known.
+func (w *impersonations) list(keys *Keys) (homes []checkin.DeviceID, commonest netip.AddrPort) {
 	senders := map[netip.AddrPort]int{}
-	for _, l := range w.confirmed {
+	for home, l := range w.confirmed {
 		if l.answered < keys.Discarded {
 			continue
 		}
-		homes++
+		homes = append(homes, home)
 		if l.sender.IsValid() {
 			senders[l.sender]++
 		}
@@ -92,5 +93,6 @@ func (w *impersonations) count(keys *Keys) (homes int, commonest netip.AddrPort)
 			commonest = l.sender
 		}
 	}
+	slices.Sort(homes)
 	return homes, commonest
 }

@@ -240,7 +240,7 @@ func TestOnlyAHomeThatGoesOnCountingIsTakenForImpersonated(t *testing.T) {
 				p.answers()
 				p.send(sealed(home, renewal(c.then)), there)
 				p.answers()
-				if got := p.Homes(); got.Impersonated != c.want || c.want > 0 && got.Impersonator != other {
+				if got := p.Homes(); got.Impersonated != c.want || len(got.Lowest) != c.want || c.want > 0 && (got.Impersonator != other || got.Lowest[0] != home) {
 					t.Errorf("the gateway has noticed %+v", got)
 				}
 			})

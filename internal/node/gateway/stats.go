@@ -63,7 +63,8 @@ func (g *Gateway) Homes() Homes {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	homes := g.homes
-	homes.Impersonated, homes.Impersonator = g.impersonations.count(keys)
+	impersonated, source := g.impersonations.list(keys)
+	homes.Impersonated, homes.Lowest, homes.Impersonator = len(impersonated), impersonated[:min(len(impersonated), health.MaxNamed)], source
 	if by := g.supersededBy.Load(); g.cfg.Clock.Now() < unit.Instant(g.supersededUntil.Load()) && by > keys.Directory.Serial {
 		homes.SupersededBy = by
 	}
