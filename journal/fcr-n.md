@@ -133,6 +133,25 @@ In a fleet that is sold out, a home that comes back from an opt-out can take 5 k
 **A cut-off region.** 119 batteries sold 100 kW, and the region with 30 kW of it was cut off for four minutes. Its shard was small, so all of its leases ended within 4 s, which is the worst case.
 The fleet fell to 74%, and was under 97% for 9 s in all, of which about 2 s came as the room went back. That was one run in virtual time. FCR-D was covered just as far with FCR-N as without.
 
+## The real week
+
+`TestFCRNIsFollowedThroughAMeasuredWeek` plays pieces of four hours, and sells the last 146 minutes of each. About 105 batteries each sell 1.8 kW of FCR-N and of FCR-D. A piece takes 6 to 12 minutes of a core.
+**We played 14 of the 42 pieces, so 34 hours were sold, which is 20% of the week.** They include the six in which frequency drifts furthest one way. Each piece starts afresh, so nothing shows a drift of over 146 minutes.
+
+| stores | pieces | FCR-N held | error | FCR-D at its least |
+|---|---|---|---|---|
+| 5 to 15 kWh, as in the model that sold 2.0 MW | 14 | 100.00% in each | 0.02 to 0.12% | 99.5% |
+| 6.4 kWh, with rooms of at least 102% | 5 | 36, 60, 68, 93 and 100% | at most 0.26% | 85% |
+
+**So 1.8 MW of each from 1,000 batteries needs the model's stores.** The test first had the measured homes' 6.4 kWh. One of those has 4.5 kWh to sell, which holds 1.85 kW of each with nothing to spare, and 2% of owners are opted out. The check of a booking allows such a fleet about 1.7 kW of each.
+
+What the pieces found:
+
+- A battery that was discharging to make room for the line let that fall in a dip, by 25 W every 12 s, which undid a part of its response. That discharge now stands still.
+- The first checker asked for a record from a home that had opted out just before the quarter-hour. The plan that ends a share has no lease, so no request names it.
+- Two pieces had a quarter-hour recorded 3 and 4% short in one direction, before tallies went by the way that the battery was told. Both then passed: one whole, and one as far as that quarter-hour.
+- **Two pieces once broke `energy` in a dip that barely passed 49.9 Hz.** One home was settled for 38 J and gave 16 J, and one fleet was scored on 43 W where 28 W were allowed. Neither came again on later code, but goroutines run freely in these runs, and we did not trace the cause.
+
 ## The home
 
 The line is one more term of [the battery's sum](shared-battery.md). It is inside the baseline of each side's device, so neither device learnt anything of it.
@@ -243,6 +262,6 @@ The scenario has only 20 of `busy`'s regions and four of its dips. With all 100,
 
 **Open.**
 
-- **The week has never been played whole**, nor any piece of four hours, which takes about 15 minutes of a core. So 1.8 kW of each product from a battery, and 99.9% held, are not shown. Run `TestFCRNIsFollowedThroughAMeasuredWeek` with `PREARM_AUDIT` and `PREARM_DATA`.
+- **Only 14 of the week's 42 pieces have been played:** see [the real week](#the-real-week).
 - **One event's record in three runs of `busy-fcr-n` was 8% short**: 7,414 J of 8,047, where the checker allows 349. The runs had 1.8 million records. It was in the first dip, and its history was not kept, so the cause is unknown. The three runs without FCR-N had none.
 - The witness does not look for tallies on the disks. Only [one trial](trying-fcr-n.md) has used real processes, or sold FCR-D downwards beside FCR-N. The drawn upgrades are from this format to a made-up next one.
