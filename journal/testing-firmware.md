@@ -1,7 +1,7 @@
 # Testing a maker's firmware
 
-**Today.** [`prearm device test`](../docs/guides/test-firmware.md) judges 77 rules of [the protocol](../docs/protocol.md), each in a trial of its own, and lists 16 that it does not:
-6 cannot be seen from outside, and 10 have no trial, FCR-N among them. Each of the 77 fails on a fault planted in the JavaScript device. That device and the Go package both pass.
+**Today.** [`prearm device test`](../docs/guides/test-firmware.md) judges 78 rules of [the protocol](../docs/protocol.md), each in a trial of its own, and lists 16 that it does not:
+6 cannot be seen from outside, and 10 have no trial, FCR-N among them. Each of the 78 fails on a fault planted in the JavaScript device. That device and the Go package both pass.
 The code is [`conform`](../internal/sim/conform).
 
 ## The problem

@@ -8,7 +8,7 @@ import (
 
 // A request can wait for any time, as in a paused node's socket. The ledger dates a claim to be responding by its arrival, so it
 // would take a late one for false. Such a request is dropped instead. That is safe, since any request may be lost, and its
-// device has given it up, since the end of a response is news.
+// device replaces it: at once if its plan does not cover the response that has ended, and otherwise when it is too old.
 
 // Outdated reports whether a request states a dip or a response that was plausible when it was made, and is known to have ended since.
 func (l *Ledger) Outdated(a *Account, q *checkin.Request) bool {

@@ -82,9 +82,11 @@ var linkRules = []Rule{
 	rule("reply-number", "numbers", "It takes only the reply that bears its request's number (rule 2).", func(b *bench) {
 		b.arm(step)
 		b.granting = false
-		p := b.grant()
-		b.answerOnce(func(a *checkin.Reply) { a.Plan, a.Number = p, a.Number-1 })
-		b.must(b.next().Version != p.Version, "it took the grant of a reply with another number")
+		for _, less := range []checkin.Number{1, checkin.NewNumber(1, 0)} { // the sequence, and the boot
+			p := b.grant()
+			b.answerOnce(func(a *checkin.Reply) { a.Plan, a.Number = p, a.Number-less })
+			b.must(b.next().Version != p.Version, "it took the grant of a reply with another number")
+		}
 	}),
 	rule("unknown-option", "bodies", "It skips an option whose tag it does not know.", func(b *bench) {
 		b.arm(step)
@@ -105,6 +107,13 @@ var linkRules = []Rule{
 			b.must(!slices.ContainsFunc(sends[:i+1], func(old *request) bool { return old.node == q.node }), "resend %d went to node %d again", i+1, q.node)
 			limit += limit / 3
 		}
+		b.deaf, b.always = false, func(_ *request, a *checkin.Reply) { a.Resend = 3 * second }
+		b.next()
+		b.deaf = true
+		first := b.next()
+		sent := len(b.requests)
+		b.until(interval, func() bool { return len(b.requests) > sent })
+		b.must(within(b.now-first.at, 3*second, slack), "told to resend after 3 s, it waited %v", b.now-first.at)
 	}),
 	rule("give-up", "numbers", "After 10 s it gives a request up for a new one, with its nonce (rules 4 and 1).", func(b *bench) {
 		first := b.goDeaf()[0]

@@ -61,6 +61,10 @@ var planRules = []Rule{
 		b.run(ends - b.now)
 		b.play(fullLine, second)
 		b.must(b.watts <= fallback, "it gives %d W by a plan whose lease is over", b.watts)
+		b.mustFor("fallback", b.giving(fallback), "once its lease is over it gives %d W, and owes %d W", b.watts, fallback)
+		b.recover()
+		named := b.nextReport().Reports[0].Version
+		b.mustFor("report", named == 0, "its report of a response on the fallback names version %d", named)
 	}),
 	rule("reboot-voids", "plans", "A reboot voids the lease (rule 6).", func(b *bench) {
 		b.arm(step)

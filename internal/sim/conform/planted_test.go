@@ -74,6 +74,7 @@ var planted = map[string]fault{
 	"report-date":   {"reports.js", "shift(fix.time, at - fix.at)", "fix.time"},
 	"report-proof":  {"tags.js", "'prearm pair'", "'prearm pairs'"},
 	"report-kept":   {"controller.js", "report.number <= reply.saved", "true"},
+	"partly-saved":  {"controller.js", "report.number <= reply.saved", "reply.saved > 0"},
 	"last-report":   {"controller.js", "reply.lastReport ?? 0", "0"},
 	"power-cut":     {"reports.js", "if (this.#kept.checkpoint)", "if (false)"},
 	"epoch-mark":    {"controller.js", "this.#reports.noteEpoch(reply.epochMark);", ""},
@@ -124,6 +125,10 @@ func TestSlipsThatMakersWriteAreNamed(t *testing.T) {
 		fault
 	}{
 		{"a lease from the last resend", "lease-end", "lease-end fail", fault{"link.js", "open.keys.add(key);", "open.keys.add(key); open.sentAt = this.#now();"}},
+		{"no fallback after a lapse", "lease-end", "lease-end blocked, fallback fail", fault{"plans.js", "if (!this.valid) return this.fallback", "if (!this.valid) return { ...this.fallback, ...(this.tookPlan && { curve: NO_CURVE }) }"}},
+		{"a lapsed plan in a report", "lease-end", "lease-end blocked, report fail", fault{"plans.js", "version: 0,\n", "version: this.version,\n"}},
+		{"any boot in a reply", "reply-number", "reply-number fail", fault{"link.js", "reply?.boot !== boot", "!reply"}},
+		{"resend ignored", "resend-turns", "resend-turns fail", fault{"gateways.js", "Math.max(resend, MIN_RESEND_WAIT)", "DEFAULT_RESEND_WAIT"}},
 		{"energy in 32 bits", "fcr-d-endurance", "report-energy fail, fcr-d-endurance blocked", fault{"respond.js", "Math.round(this.#millijoules)", "this.#millijoules & 0x7fffffff"}},
 		{"an offer over the rating", "take-plan", "take-plan fail", fault{"harness.js", "limit: credential.rating_w", "limit: 10 * credential.rating_w"}},
 		{"a fallback with no end", "fallback-end", "fallback-end fail", fault{"plans.js", "Math.min(Math.max(this.sustain, leastSustain), hold - RESTORE_WINDOW)", "1e9"}},

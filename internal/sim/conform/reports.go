@@ -97,6 +97,16 @@ var reportRules = []Rule{
 		b.next()
 		b.must(len(b.next().Reports) == 0, "it still sends a report that is saved")
 	}),
+	rule("partly-saved", "responding", "It keeps the reports of a request that saved does not cover (rule 16).", func(b *bench) {
+		b.always = func(_ *request, a *checkin.Reply) { a.Saved = 0 }
+		first := b.firstReport().Reports[0].Number
+		b.run(restoreDelay + interval)
+		b.dip(2 * second)
+		b.play(nominal, 2*second)
+		b.always = func(_ *request, a *checkin.Reply) { a.Saved = min(a.Saved, first) }
+		b.nextReport()
+		b.must(b.await(4*interval, func(q *request) bool { return len(q.Reports) > 0 }) != nil, "only its first report is saved, and it no longer sends the second")
+	}),
 	rule("last-report", "numbers", "It numbers its reports above last_report (rule 1).", func(b *bench) {
 		b.always = func(q *request, a *checkin.Reply) {
 			if q.Nonce != 0 {
