@@ -25,7 +25,7 @@ linters:
           files: ["**/internal/core/**", "!$test"]
           list-mode: lax
           allow: [prearm/internal/core]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         shard-parts:
           files: ["**/internal/core/{availability,deposit,directive,earnings,extract,filing,logbook,metering,moves,proof,roster}/**"]
           deny: [{pkg: prearm/internal/core/shard, desc: a shard is made of these packages and passes them what they need}]
@@ -33,27 +33,27 @@ linters:
           files: ["**/internal/sys/**", "!$test"]
           list-mode: lax
           allow: [prearm/internal/sys]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         cluster:
           files: ["**/internal/cluster/**", "!$test"]
           list-mode: lax
           allow: [prearm/internal/cluster, prearm/internal/sys]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         agent:
           files: ["**/internal/agent/**", "!$test"]
           list-mode: lax
           allow: [prearm/internal/agent, prearm/internal/sys]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         node:
           files: ["**/internal/node/**", "!$test"]
           list-mode: lax
           allow: [prearm/internal/node, prearm/internal/core, prearm/internal/cluster, prearm/internal/sys]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         sim:
           files: ["**/internal/sim/**", "!**/internal/sim/{thief,virtual}/**", "!$test"] # a stolen node speaks on the mesh, and a bench makes one
           list-mode: lax
           allow: [prearm/internal/sim, prearm/internal/node, prearm/internal/core, prearm/internal/sys]
-          deny: [{pkg: prearm/internal, desc: "imports run one way: see docs/architecture.md"}]
+          deny: [{pkg: prearm/internal, desc: "imports run one way: see internal/README.md"}]
         checker:
           files: ["**/internal/sim/check/*.go", "!$test"]
           list-mode: strict

@@ -75,8 +75,8 @@ func TestEveryRelativeLinkResolves(t *testing.T) {
 	}
 }
 
-func TestTheArchitecturePlacesEveryPackage(t *testing.T) {
-	text := prose(t, "docs/architecture.md")
+func TestTheMapOfTheCodePlacesEveryPackage(t *testing.T) {
+	text := prose(t, "internal/README.md")
 	for _, parent := range []string{"api", "protocol", "internal", "internal/agent", "internal/cluster", "internal/core", "internal/node", "internal/sim", "internal/sys"} {
 		entries, err := fs.ReadDir(tree, parent)
 		if err != nil {
@@ -84,7 +84,7 @@ func TestTheArchitecturePlacesEveryPackage(t *testing.T) {
 		}
 		for _, entry := range entries {
 			if named := regexp.MustCompile("[`/]" + entry.Name() + "[`/)]"); entry.IsDir() && !named.MatchString(text) {
-				t.Errorf("docs/architecture.md does not say where %s/%s belongs", parent, entry.Name())
+				t.Errorf("internal/README.md does not say where %s/%s belongs", parent, entry.Name())
 			}
 		}
 	}

@@ -145,7 +145,7 @@ One was a mistake of the checker, and four break promise 10 under wrong clocks. 
 | 150 more clock schedules, with a tenth of the sensors failing | 148 passed, and two broke promise 10 |
 | a scenario aimed at the fix that was taken back | all four seeds broke promise 10: false trips were paid as part of an event. At 599131d all four pass |
 | `sim run --chaos`, seeds 9100001 to 9100015, at af2cd89 | all kept every promise, and recovered |
-| the 24 trials' histories at af2cd89, by a second reader written from [the format](../docs/history.md) | it found promises 2, 3 and 4 kept |
+| the 24 trials' histories at af2cd89, by a second reader written from [the format](../internal/sim/history/README.md) | it found promises 2, 3 and 4 kept |
 | `machines-faults.yaml` on five machines of one core, with liars, faulty sensors and the field network added. This was at 382f8c6, and has not been repeated | every promise kept, and no device lapsed, as one, three and five machines lost power in storms of 60,000 devices. All 479,403 saved reports were on three disks at the end |
 
 Every one of those schedules [now passes](ties.md).

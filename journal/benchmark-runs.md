@@ -45,7 +45,7 @@ They ran in turn, three times each, by the commands in the next section. Each us
 
 - `storm-kill` took 2.31, 0.89 and 1.16 s at 3217d090, and 0.88 to 1.32 in six logged runs of 4b8c9d67. 5b9443ae removes [a cause of the slow runs](killed-gateway.md). In turn, 4b8c9d67 took **0.82, 0.86, 0.93** without that change and **0.88, 0.92, 0.87** with it. The other scenarios have not been timed with it.
 - In d8417e8a's `busy` the simulator had 9 cores, where the others' had 11, and packets waited in it for up to 1.0 s. That may be why it was slower: two noisy runs [beside an earlier build](killed-gateway.md#a-quarter-of-busy) showed no slowing.
-- The wait in brackets does not count as a result. That run's [`waits_count`](../docs/checker.md) was false, which means that a region's deliverable power fell under 97%. Its signs were those of [a bug](bugs/G4-half-a-share-held-by-nobody.md) that is mended.
+- The wait in brackets does not count as a result. That run's [`waits_count`](../internal/sim/check/README.md) was false, which means that a region's deliverable power fell under 97%. Its signs were those of [a bug](bugs/G4-half-a-share-held-by-nobody.md) that is mended.
 - Other tenants of the host took 753, 18 and 20 core-seconds from the runs of 7561ec7a, and 52, 29 and 11 from those of 51bd5a66. So the first figures of 7561ec7a are too slow. In that `storm-field`, 7 homes had not finished by the end.
 - `storm-kill` is limited by the simulator, whose homes share 12 cores: its ideal took 0.88 s, in one run. Part of the gain in each row of waits is the newer simulator's.
 - `storm-field`'s target is 1.1 times its ideal, which took 2.79 s.
@@ -64,7 +64,7 @@ For d8417e8a each of those two had 16 cores, with another run on the other 16.
 
 ## On separate machines
 
-`busy` has a million homes in 100 regions, through seven dips. It ran on seven nodes of 4 cores at three sites, and 16 hosts, by [this procedure](../docs/simulator.md#on-many-machines).
+`busy` has a million homes in 100 regions, through seven dips. It ran on seven nodes of 4 cores at three sites, and 16 hosts, by [this procedure](../internal/sim/multihost/README.md#on-many-machines).
 The machines are virtual, with an MTU of 1500, and their packets pass through a tunnel that takes half of their CPU. Their speeds vary by up to twice. Each figure is from one run, and each column from another set of machines.
 
 | | target | 7561ec7a | 476e03dd |

@@ -165,7 +165,7 @@ is scored rather than the score, which would take a second copy of the scoring m
 ## A second review
 
 Someone who had written none of the checker forged a real history (2,000 homes, with liars, old disks and a wrong meter) in 24 ways, with a reader
-written from [the format's page](../docs/history.md). Fifteen were rejected for the right reason. Eight passed, and a false loan was rejected only for a side effect.
+written from [the format's page](../internal/sim/history/README.md). Fifteen were rejected for the right reason. Eight passed, and a false loan was rejected only for a side effect.
 All 24 are now rejected, and `check/loopholes_test.go` keeps their kinds.
 
 | what passed | because | now |

@@ -34,7 +34,7 @@ We weighed these on paper, and measured none.
 
 - The checker knows only the devices that a host played. So the thief's devices are taken out of the statements, and the capacity that was reported
   while they were enrolled is not judged.
-- A stolen node's own replies are held only to the envelope. The thief records them, and [the cluster's are held to every promise](../docs/checker.md#when-a-node-is-stolen).
+- A stolen node's own replies are held only to the envelope. The thief records them, and [the cluster's are held to every promise](../internal/sim/check/README.md#when-a-node-is-stolen).
 
 ## Plans that no ledger saw
 

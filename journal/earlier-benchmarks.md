@@ -50,7 +50,7 @@ The faster storm is nearly over when `storm-kill` strikes; see [faults at the tr
 
 ## On separate machines
 
-Virtual machines, an MTU of 1500, and [the procedure for many machines](../docs/simulator.md#on-many-machines). Each node had a machine of
+Virtual machines, an MTU of 1500, and [the procedure for many machines](../internal/sim/multihost/README.md#on-many-machines). Each node had a machine of
 4 cores, and for each node three more such machines played the devices. **All of a machine's packets pass through one thread of a tunnel,
 which uses its cores and carries about 250,000 a second.** Speeds differ between machines by up to a factor of two. So nodes ran with
 [`--packet-rate`](packet-rate.md): 280,000 for 240,000 devices, and 220,000 for more, with hosts held to 150,000. Without it `storm` took 1,514 ms.
@@ -305,7 +305,7 @@ The ideal is no floor under overload. It always names a wait of 300 ms and answe
 
 ### Again on separate machines
 
-Virtual machines with an MTU of 1500, by [this procedure](../docs/simulator.md#on-many-machines). Each node had a machine of 4 cores; a one-core node was pinned to one of them.
+Virtual machines with an MTU of 1500, by [this procedure](../internal/sim/multihost/README.md#on-many-machines). Each node had a machine of 4 cores; a one-core node was pinned to one of them.
 13 or 14 machines played 240,000 devices, and the runs ended 4 to 8 s after the release. `growth` had 15 nodes and 2.4 million devices on 40 machines, and ended 17 s after it.
 A kill struck node 1. On four cores the baseline had its `--packet-rate`: 280,000, or 220,000 for `growth`.
 
@@ -404,7 +404,7 @@ Every other figure on this page is from before the signatures. Expect every targ
 
 ### b633552 on separate machines
 
-`growth` has 2.4 million devices, on 15 nodes of 4 cores and 40 hosts of 3, by [this procedure](../docs/simulator.md#on-many-machines). The machines are virtual, with an MTU of 1500.
+`growth` has 2.4 million devices, on 15 nodes of 4 cores and 40 hosts of 3, by [this procedure](../internal/sim/multihost/README.md#on-many-machines). The machines are virtual, with an MTU of 1500.
 All of their packets pass through a tunnel that uses their cores, and speeds differ from set to set. These runs were all on one set, and `growth` was ended 18 s after the release.
 
 | | target | df663d5 | b633552 | ratio of the medians |

@@ -1,7 +1,7 @@
 # The runs of fault schedules
 
 **Today** `.ci/run` plays 20 seeds of each family of schedules in virtual time, and the seeds that once found a bug. [The audit](audits.md) plays more, and new ones.
-[Testing](../docs/testing.md) says how. This page keeps the larger sweeps that were made by hand. All are from older commits, when the schedules were gentler and the checker
+[Testing](../TESTING.md) says how. This page keeps the larger sweeps that were made by hand. All are from older commits, when the schedules were gentler and the checker
 [less strict](checker.md#what-the-checker-let-through), so they show little about the present code.
 
 ## Sweeps of seeds
@@ -34,7 +34,7 @@ These came earlier, while the code was changing:
 ## On separate machines
 
 `scenarios/machines-faults.yaml` has eight storms of 60,000 devices, and a fault 0.2 to 0.7 s into each. It was played by
-[the procedure for many machines](../docs/simulator.md#on-many-machines) on five virtual machines of two cores, with an MTU of 1500 and
+[the procedure for many machines](../internal/sim/multihost/README.md#on-many-machines) on five virtual machines of two cores, with an MTU of 1500 and
 disks held to 1,500 operations a second, so that a sync is slow. A loss of power there drops every write that was not synced: a file
 that was appended to without syncing came back empty each time. Partitions were made in the network, and clocks set with `date -s`.
 

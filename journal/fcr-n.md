@@ -214,7 +214,7 @@ Both halves of its test of energy pass too. In three runs they gave 24.9 to 25.1
 
 ## The judges
 
-Both checkers read the same new records, and share no code. [The checker's page](../docs/checker.md#a-continuous-product) has the rules.
+Both checkers read the same new records, and share no code. [The checker's page](../internal/sim/check/README.md#a-continuous-product) has the rules.
 
 | choice | what lost, and why |
 |---|---|

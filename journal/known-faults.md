@@ -157,7 +157,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K73](bugs/K73-availability-before-the-founding.md) | Availability lists time before the founding | Fixed |
 | **The checks** | | |
 | K85 | The promise check leaves some lines unjudged | No time, and no test |
-| K86 | `contained` excuses too much | [`shortfalls`](../docs/checker.md#shortfalls) judges cuts of a few homes, C7 and swaps. For droop's old steps, no time |
+| K86 | `contained` excuses too much | [`shortfalls`](../internal/sim/check/README.md#shortfalls) judges cuts of a few homes, C7 and swaps. For droop's old steps, no time |
 | K87 | The checkers' stated limits | The hand-back and each product's endurance are judged by both. For the rest, no time |
 | K88 | Gaps in the checks of the books | A region that is left out of a month's totals now fails. For the rest, no time |
 | [K89](bugs/K89-false-alarms-of-the-promise-check.md) | False alarms of the promise check | Attempt failed for line 23. Line 12 has no test |

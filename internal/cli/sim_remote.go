@@ -25,7 +25,7 @@ import (
 	"prearm/internal/sys/command"
 )
 
-// These commands play one scenario on many machines. docs/simulator.md has the procedure.
+// These commands play one scenario on many machines. internal/sim/multihost/README.md has the procedure.
 
 func simInitCommand() *cobra.Command {
 	var (

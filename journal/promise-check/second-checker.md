@@ -51,7 +51,7 @@ The patch below [has been read by another](#a-second-reader-of--able).
   It covers a household load of 2,974 W, so it is able to give 26 W, as the history says. After 23 s the load becomes 2,982 W, and it is able to give **18 W**, for the rest of the 249 s that were played.
   The home was made over 8 s before the run's zero, so that change came by 15 s, long before the dip. It asked for 18 W and gave 18 W: its inverter was at its full 3,000 W.
 - **Two more witnesses,** which come from the device: its record in the statement has a baseline of −2,982 W, and its next share, at 168 s, was 18 W.
-- **The cause.** `able` is recorded only when it changes by 1% of the rating, here 30 W ([the history](../../docs/history.md#lanes)). The checker takes the last record as exact. `prearm sim check` allows that 1%.
+- **The cause.** `able` is recorded only when it changes by 1% of the rating, here 30 W ([the history](../../internal/sim/history/README.md#lanes)). The checker takes the last record as exact. `prearm sim check` allows that 1%.
 - **No patch that reads only the history can be as strict.** A home that was still able to give 26 W, and gave 18 W, would leave the same lane. To allow 1% of the rating would pass that one too.
 - **The patch** therefore takes the exact figure from outside, for named homes and times. With no `-able` it is the frozen checker. The figures must come from the physics, as above, and never from the device.
 

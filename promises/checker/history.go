@@ -1,6 +1,6 @@
 package main
 
-// This file decodes DIR/history/ (prearm's docs/history.md). Times become nanoseconds since the run's zero.
+// This file decodes DIR/history/ (prearm's internal/sim/history/README.md). Times become nanoseconds since the run's zero.
 
 import (
 	"bytes"

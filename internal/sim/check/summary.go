@@ -1,6 +1,6 @@
 package check
 
-// A Summary is the verdict on a run, and its summary.json. docs/checker.md
+// A Summary is the verdict on a run, and its summary.json. internal/sim/check/README.md
 // says how each figure is worked out.
 type Summary struct {
 	Name    string `json:"name"`

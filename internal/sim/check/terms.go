@@ -41,7 +41,7 @@ const (
 	neverSigmas = 6
 )
 
-// The checker's tolerances, which docs/checker.md justifies.
+// The checker's tolerances, which internal/sim/check/README.md justifies.
 const (
 	// A device's clock may gain or lose one part in clockError.
 	clockError = 1000

@@ -1,7 +1,7 @@
 // Package history reads and writes the record of a run: what devices read,
 // held, did, sent and got, what the API answered, and what was left on the
 // nodes' disks. It holds facts, and package check draws the conclusions.
-// docs/history.md describes the files.
+// internal/sim/history/README.md describes the files.
 package history
 
 import (
