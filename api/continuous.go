@@ -41,6 +41,16 @@ type ContinuousReserve struct {
 	Sales   []ContinuousSale       `json:"sales,omitzero" doc:"Those that have not ended. A Capacity leaves them out."`
 }
 
+// A ContinuousPlan is one device's part of that. Each figure is watts in each direction.
+type ContinuousPlan struct {
+	Product   plan.ContinuousProduct `json:"product"`
+	Held      unit.Watts             `json:"held_w" doc:"The share of the plan that it last acknowledged."`
+	Sent      unit.Watts             `json:"sent_w" doc:"The share of the plan that it was last granted."`
+	LeaseLeft Seconds                `json:"lease_left_s" doc:"How much longer it surely has a plan."`
+	Armed     unit.Watts             `json:"armed_w" doc:"The smaller share, as far as it has the charge, while that lease lasts."`
+	Reach     unit.Watts             `json:"reach_w" doc:"What it could hold with notice, if it sold nothing else."`
+}
+
 // A ContinuousRegion is one region's part of that. Each figure is watts in each direction.
 type ContinuousRegion struct {
 	Name    string     `json:"name"`

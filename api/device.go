@@ -203,6 +203,8 @@ type Device struct {
 	Saved     checkin.ReportNumber `json:"reports_saved"`
 	Unproved  bool                 `json:"reports_unproved,omitempty" doc:"The last reports that came in its name could not be proved to be its own. They are neither saved nor paid, and it is asked for them again."`
 
+	Continuous *ContinuousPlan `json:"continuous,omitempty" doc:"Present if it has lately offered the continuous product. It is in no other figure, nor in the state."`
+
 	Breaches []string `json:"breaches,omitempty" doc:"The bounds that it has broken in the last hour: never_granted, false_response, over_rating, over_time, over_quota or over_count."`
 }
 

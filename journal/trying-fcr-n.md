@@ -50,6 +50,7 @@ The first minute scored as `strayed`, and rightly: simulated homes read 50 Hz un
 | The refusal of `FCR-N` listed every preset but the continuous ones | It names them | `TestOneFileBooksBothKindsOfProduct` |
 | The guide said that a kilowatt takes 1.34 kW from dips. The offers fell by 1.8 | The guide counts the spare room and the cover | |
 | **A few liars raised the alarm of a stolen node.** It spoke of "at least 30 homes", where about seven lied. This is older than FCR-N | The gateways' counts were added. Each now [names the homes](stolen-node.md#one-home-at-several-gateways) that it has counted | `TestAHomeThatSeveralGatewaysTakeForImpersonatedCountsOnce` |
+| `device show` and the console's page of a device did not show its continuous plan | The API's device has `continuous`, and both show it | `TestADeviceIsShownWithItsContinuousPlan` |
 
 The guides had no commands that could be run. `TestTheGuidesToFCRNWork` now plays both, in 79 and 94 s in two runs.
 The same commands were played once with `continental-fcr`, and the battery gave a quarter of its share at 50 mHz, either way.
@@ -58,7 +59,6 @@ The same commands were played once with `continental-fcr`, and the battery gave 
 
 - **Neither cluster knows of the other's sales.** Nothing refuses FCR-N that leaves too little for FCR-D down. The guide says so.
 - **After the restore, a region kept 39 kW for 31 s after its sale had fallen to 30,** until the fleet had relearned its plans. By the code, plans would also have come down within a lease. That was not seen.
-- `device show` and the console's page of a device do not show its continuous plan. The agent's own page does.
 - A tally that a home sends after a move earns in its new region, although its record is in the old one.
 
 ## Not tried

@@ -194,3 +194,17 @@ func printContinuousTerms(t table, p plan.ContinuousProduct) {
 	t.row("endurance", terms.Endurance)
 	t.row("power kept to restore charge", fmt.Sprintf("%d%% of the share", terms.KeptPercent))
 }
+
+func describeContinuousPlan(c *api.ContinuousPlan) string {
+	held := "no share"
+	switch {
+	case c.Held > 0 && c.LeaseLeft > 0:
+		held = fmt.Sprintf("holds %d W each way, surely valid for %.0f s more", c.Held, c.LeaseLeft)
+	case c.Held > 0:
+		held = fmt.Sprintf("may still hold %d W each way", c.Held)
+	}
+	if c.Sent != c.Held {
+		held += fmt.Sprintf(", and was last sent %d W", c.Sent)
+	}
+	return fmt.Sprintf("%s; %d W is armed, and it could hold %d W", held, c.Armed, c.Reach)
+}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"prearm/api"
 	"prearm/internal/sys/command"
 	"prearm/protocol/contract"
 )
@@ -69,6 +70,19 @@ func TestAColumnThatNamesAContinuousProductIsNotIgnored(t *testing.T) {
 	for _, p := range contract.ContinuousPresets {
 		if got := periodsIn(t, "UTC", "from,region,mw,reserve\n2030-01-09 13:00,SE3,1,"+p.String()); !strings.Contains(got, "could change what was sold") {
 			t.Errorf("a row for %v gives %q", p, got)
+		}
+	}
+}
+
+func TestAContinuousPlanIsCalledSureOnlyWhileItsLeaseIs(t *testing.T) {
+	for want, c := range map[string]api.ContinuousPlan{
+		"no share; 0 W is armed, and it could hold 3000 W":                     {Reach: 3000},
+		"no share, and was last sent 900 W; 0 W is armed":                      {Sent: 900},
+		"holds 900 W each way, surely valid for 25 s more; 900 W is armed":     {Held: 900, Sent: 900, Armed: 900, LeaseLeft: 25},
+		"may still hold 900 W each way, and was last sent 500 W; 0 W is armed": {Held: 900, Sent: 500},
+	} {
+		if got := describeContinuousPlan(&c); !strings.HasPrefix(got, want) {
+			t.Errorf("%+v is described as %q", c, got)
 		}
 	}
 }

@@ -280,6 +280,9 @@ func deviceShowCommand() *cobra.Command {
 				t.row("plan sent", fmt.Sprintf("version %d: %v", d.Sent.Version, d.Sent.Curve))
 			}
 			t.row("fallback", d.Fallback)
+			if c := d.Continuous; c != nil {
+				t.row(c.Product, describeContinuousPlan(c))
+			}
 			if len(activations) > 0 {
 				t.line("")
 				printActivations(t, activations)

@@ -10,6 +10,7 @@ import (
 	"prearm/internal/core/directive"
 	"prearm/internal/core/ledger"
 	"prearm/internal/core/room"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -112,6 +113,19 @@ func (l *Ledger) Share(position int) unit.Watts {
 		return 0
 	}
 	return l.homes[position].floor()
+}
+
+// Holding returns how one home stands, or nil if nothing that it said of the product still stands.
+func (l *Ledger) Holding(position int) *roster.Holding {
+	if position >= len(l.homes) || l.homes[position].heardUntil == 0 {
+		return nil
+	}
+	h := &l.homes[position]
+	holding := &roster.Holding{Held: h.held.watts, Sent: h.newest(), Floor: h.floor(), Reach: h.reach}
+	if h.sureUntil != 0 {
+		holding.Left = h.sureUntil.Sub(l.fast)
+	}
+	return holding
 }
 
 // MayHold reports whether a home may have a share in force.

@@ -39,6 +39,18 @@ type Device struct {
 	Program, Tags string
 	// FullWithin and SensorLag are as it stated them, or zero.
 	FullWithin, SensorLag time.Duration `json:",omitempty"`
+	// Continuous is nil unless it has lately offered a continuous product.
+	Continuous *Holding `json:",omitempty"`
+}
+
+// A Holding is one home's part in a continuous product.
+type Holding struct {
+	// Held is the share of the plan that it last acknowledged, and Sent that of the last one granted.
+	Held, Sent unit.Watts
+	// Floor is what it adds to the shard's, and Reach what it could hold with notice.
+	Floor, Reach unit.Watts
+	// Left is how much longer it surely has a plan.
+	Left time.Duration
 }
 
 // Released reports whether the shard that said this had let the device go. Only its new shard can then say how it is.

@@ -145,6 +145,31 @@ func TestAContinuousProductIsSoldShownAndCoveredFor(t *testing.T) {
 	})
 }
 
+func TestADeviceIsShownWithItsContinuousPlan(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		homes := w.lineHomes("north", 2)
+		shown := func() *api.ContinuousPlan { return must(w.Device(w.ctx, homes[0].ID)).Continuous }
+		w.allowFCRN()
+		if got := shown(); got != nil {
+			w.Errorf("a home that has offered nothing has %+v", got)
+		}
+		must(w.BookContinuous(w.ctx, []api.ContinuousSale{fcrN("north", 0, time.Hour, 4000)}))
+		w.holdLines(homes, homes, lease, 4200)
+		got, held := shown(), homes[0].state()
+		if got == nil || got.LeaseLeft <= 0 || got.LeaseLeft.Duration() > held.Left {
+			w.Fatalf("the home holds %+v, and is shown with %+v", held, got)
+		}
+		want := api.ContinuousPlan{Product: plan.FCRN, Held: held.Watts, Sent: held.Watts, LeaseLeft: got.LeaseLeft, Armed: held.Watts, Reach: lineReach}
+		if held.Watts == 0 || *got != want {
+			w.Errorf("the home is shown with %+v, not %+v", got, want)
+		}
+		time.Sleep(time.Until(homes[0].ends))
+		if got := shown(); got != nil && (got.Armed != 0 || got.LeaseLeft != 0) {
+			w.Errorf("once its lease has ended, the home is shown with %+v", got)
+		}
+	})
+}
+
 // stopMajorityOf stops three seats of a group, and leaves the first node, and a majority of each other group that is named.
 func (w *world) stopMajorityOf(group topology.GroupID, spared ...topology.GroupID) []topology.NodeID {
 	layout := w.nodes[1].FleetConfig().Topology

@@ -39,6 +39,8 @@ func TestAContinuousSaleThatNobodyHoldsIsShownAsSuchEverywhere(t *testing.T) {
 		t.Errorf("a block for dips may be of %q", choices)
 	}
 
+	s.seeAContinuousPlan()
+
 	if said := s.run("quarters"); !regexp.MustCompile(`nordic-fcr-n +[1-9]\d* +0 `).MatchString(said) {
 		t.Errorf("prearm quarters said\n%s", said)
 	}
@@ -48,4 +50,21 @@ func TestAContinuousSaleThatNobodyHoldsIsShownAsSuchEverywhere(t *testing.T) {
 			t.Errorf("%s has %.200q: %v", path, file, err)
 		}
 	}
+}
+
+// No home of the demo has such a plan, so the node's answer is given one on its way.
+func (s shift) seeAContinuousPlan() {
+	s.Eval(`(() => {
+		const plain = fetch;
+		window.fetch = async (url, options) => {
+			const answer = await plain(url, options);
+			if (!answer.ok || !/devices\/[0-9a-f]{16}$/.test(url)) return answer;
+			const continuous = { product: "nordic-fcr-n", held_w: 1200, sent_w: 900, armed_w: 800, reach_w: 3000, lease_left_s: 25 };
+			return Response.json({ ...(await answer.json()), continuous });
+		};
+	})()`)
+	s.open("devices")
+	s.Await("#roster tbody a", "")
+	s.Click("#roster tbody a")
+	s.Await("#continuous-plan tbody tr", `^nordic-fcr-n\s+1\.20\s+0\.90\s+0\.80\s+3\.00\s+25`)
 }

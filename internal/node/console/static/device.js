@@ -126,9 +126,16 @@ function planSummary(d) {
     el("div", { id: "plans" }, table(["", "<Curve", "Version", "Lease", "Sustain"], [
       d.held && row("Held", d.held), d.sent && row("Last sent", d.sent), ["Fallback", describe(d.fallback), "–", "–", "–"],
     ].filter(Boolean))),
+    d.continuous && continuousSummary(d.continuous),
     el("p.note", "Id ", el("code", d.id), `, enrolled ${dateTime(d.enrolled)}`,
       d.revoked && `, revoked ${dateTime(d.revoked)}`, d.program && [", runs ", el("code", d.program)]),
   ];
+}
+
+function continuousSummary({ product, held_w, sent_w, lease_left_s, armed_w, reach_w }) {
+  const sure = lease_left_s > 0 ? duration(lease_left_s) : "–";
+  return el("div", { id: "continuous-plan" },
+    table(["<kW each way", "Held", "Last sent", "Armed", "Could hold", "Sure for"], [[product, ...[held_w, sent_w, armed_w, reach_w].map(kW), sure]]));
 }
 
 function curveColumns(d) {
