@@ -2,7 +2,7 @@
 
 One file for each decision. Each opens with what is true today. The rest is history: the problem, the options with their numbers, the choice, and our wrong guesses.
 A *target* is one that we set ourselves; [the benchmarks](../docs/benchmarks.md) list them. A *spike* is a throwaway program in [`experiments`](../experiments/README.md).
-Besides [the glossary's words](../docs/glossary.md), older sections use a gateway's former ones: a *clerk* is now a worker, and a gateway's *lane* a batcher. A *block* of the archive, or of reports, is now a deposit. The *beat* is the interval between a shard's commits.
+Besides [the glossary's words](../docs/glossary.md) and [the code's](../internal/glossary.md), older sections use a gateway's former ones: a *clerk* is now a worker, and a gateway's *lane* a batcher. A *block* of the archive, or of reports, is now a deposit. The *beat* is the interval between a shard's commits.
 
 | | |
 |---|---|
@@ -12,5 +12,5 @@ Besides [the glossary's words](../docs/glossary.md), older sections use a gatewa
 | Growing | [splits and regions](growth.md), [moving homes](moves.md) |
 | Selling | [the ledger of sales](ledger-of-sales.md), [products](products.md), [admission](admission.md), [speeds](speeds.md), [swapping products](swapping-products.md), [late swaps](late-swaps.md), [an auction day](auction-day.md), [the month's end](months-end.md), [the plain sum](plain-sum.md), [the record of availability](availability-record.md), [over-frequency](over-frequency.md), [telemetry](telemetry.md), [prequalification](prequalification.md), [the forecast](forecast.md), [money](money.md), [FCR-N](fcr-n.md), [trying FCR-N](trying-fcr-n.md) |
 | The home | [the transport](transport.md), [keys](keys.md), [the envelope](envelope.md), [the device](device.md), [testing firmware](testing-firmware.md), [old disks](old-disks.md), [revert timers](revert-timers.md), [state on flash](agent-state-on-flash.md), [the agent's size](agent-footprint.md), [equipment seen to work](seen-to-work.md), [believing readings](believing-readings.md), [the baseline](baseline.md), [register maps](register-maps.md), [a site with several devices](sites.md), [a shared battery](shared-battery.md), [using it](using-the-shared-battery.md), [safe defaults](safe-defaults.md), [charge for a coming sale](coming.md) |
-| The operator | [what the operator is told](what-the-operator-is-told.md), [who may do what](access.md), [the drills](drills.md), [a stolen node](stolen-node.md), [settlement](settlement.md), [long reports](long-reports.md), [the meter's trace](meter.md), [retention](retention.md), [dating reports](ties.md), [placing reports](placement.md), [by whole histories](placing-index.md), [the console](console.md), [alarms](alarms.md), [live delivery](live-delivery.md), [the roster](roster.md), [revocations](revocations.md), [guards](operators-guards.md), [jobs at scale](operators-jobs.md), [files that people write](files-that-people-write.md), [one clock](one-clock.md), [reports with no shape](shapeless-reports.md), [full pay](full-pay.md), [closing with unplaced records](closing-unplaced.md), [ending responses](ending-responses.md), [shrinking beside responses](shrinking-beside-responses.md), [the tolerance](tolerance.md), [settling on the leaders](settling-on-the-leaders.md), [in bundles](settling-in-bundles.md), [ten years of books](ten-years-of-books.md), [silent nodes](silent-nodes.md), [the manual](the-manual.md), [the release](release.md), [shelved work](shelved-work.md), [customers](daily-work.md), [the feed](feed.md), [using both](using-the-back-office.md), [Kubernetes](kubernetes.md) |
+| The operator | [what the operator is told](what-the-operator-is-told.md), [who may do what](access.md), [the drills](drills.md), [a stolen node](stolen-node.md), [settlement](settlement.md), [long reports](long-reports.md), [the meter's trace](meter.md), [retention](retention.md), [dating reports](ties.md), [placing reports](placement.md), [by whole histories](placing-index.md), [the console](console.md), [alarms](alarms.md), [live delivery](live-delivery.md), [the roster](roster.md), [revocations](revocations.md), [guards](operators-guards.md), [jobs at scale](operators-jobs.md), [files that people write](files-that-people-write.md), [one clock](one-clock.md), [reports with no shape](shapeless-reports.md), [full pay](full-pay.md), [closing with unplaced records](closing-unplaced.md), [ending responses](ending-responses.md), [shrinking beside responses](shrinking-beside-responses.md), [the tolerance](tolerance.md), [settling on the leaders](settling-on-the-leaders.md), [in bundles](settling-in-bundles.md), [ten years of books](ten-years-of-books.md), [silent nodes](silent-nodes.md), [the manual](the-manual.md), [rare cases that it leaves out](rare-cases.md), [the release](release.md), [shelved work](shelved-work.md), [customers](daily-work.md), [the feed](feed.md), [using both](using-the-back-office.md), [Kubernetes](kubernetes.md) |
 | Testing | [the simulator](simulator.md), [its hosts](host.md), [before the large runs](before-the-large-runs.md), [six million homes](six-million.md), [a thousand machines](thousand-machines.md), [a hostile world](hostile-world.md), [an honest measure](honest-measure.md), [the checker](checker.md), [replay](replay.md), [the quick run](the-quick-run.md), [the audits](audits.md) and [what they checked](what-the-audit-checked.md), [runs of the reserve](reserve-runs.md), [the runs of fault schedules](fault-runs.md), [what new seeds find](new-seeds.md), [the first bugs](bugs.md), [the index of later bugs](bugs/README.md), [the faults known at 01cbffce](known-faults.md), [the wrong answers known at 631aee1e](the-closed-list.md), [the promise check](promise-check/README.md), [trying the new rows](trying-the-new-rows.md), reviews of changed tests: [one](second-readings.md), [two](second-reading.md), [three](third-reading.md), [four](fourth-reading.md), [five](fifth-reading.md), [a sixth](sixth-reading.md), [a seventh](seventh-reading.md) |

@@ -259,3 +259,26 @@ The second tutorial sells `nordic-fcr-d-up`, and 141 of its 600 homes deliver. I
 That alone would not do on a line: a battery that lags by 0.3 s shows 90% of a steadily rising demand only after 3 s. So a line is late only if it had given nothing in time. The cost is that one which starts in time and then ramps too slowly has no caveat, only its `to_full_ms`.
 
 **Left from the trial's ten places.** The armed power still has three labels: `ARMED` in the status, `Floor` in the console, and `held` in telemetry and pay. The monitoring guide names them together, but one name needs a change to the console, whose `Armed` counts devices. Nobody new has followed the changed tutorials.
+
+## The guides and the limits
+
+This part of the cut took the pages below from 40,450 words to 33,500. Counts are by `wc -w`, with commands and hidden tests.
+
+| page | before | after |
+|---|---|---|
+| `guides/sell.md` | 4,673 | 2,893 |
+| `guides/console.md` | 1,547 | 1,131 |
+| `guides/backup.md` | 1,517 | 1,077 |
+| the other guides, without `test-firmware.md` | 17,797 | 15,883 |
+| `known-issues.md` | 2,067 | 1,275 |
+| `limits.md` | 3,729 | 3,195 |
+| `glossary.md` | 2,496 | 1,920 |
+| `alerts.md`, `reserve.md` | 4,328 | 3,820 |
+| `installing.md`, `promises.md` | 2,300 | 2,300 |
+
+**About half of the 6,950 words only moved.** Some 2,700 are now [rare cases](rare-cases.md), and 550 are [the code's own words](../internal/glossary.md).
+The other 3,700 were cut. They were causes that a bug's page gives, repeats of `prearm help` or of a refusal's own words, and repeats of other pages.
+
+- We meant to delete the rare cases. But many were stated nowhere else except in the code, so they got a page here. No test keeps that page true.
+- The known issues gained three faults from [the trial of FCR-N](trying-fcr-n.md#what-is-left). Nine entries went to the limits, as designed or as having no fix. K49 is one, and its test is still marked. Each numbered entry was checked against its page. Those with no page were not played again.
+- A script showed that no guide's commands, hidden checks, headings or numbered steps changed. The tests that play them were not run again, and no new reader has tried the shorter pages.
