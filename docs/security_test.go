@@ -24,26 +24,24 @@ func TestEveryClaimOfTheThreatModelNamesATestThatExists(t *testing.T) {
 			exists[path.Base(path.Dir(file))+"."+string(found[1])] = true
 		}
 	}
-	page := prose(t, "docs/security.md")
+	page := prose(t, "internal/threat-model.md")
 	for _, found := range namedTest.FindAllStringSubmatch(page, -1) {
 		if !exists[found[1]] {
-			t.Errorf("docs/security.md names %s, and there is no such test", found[1])
+			t.Errorf("internal/threat-model.md names %s, and there is no such test", found[1])
 		}
 	}
 
-	// Every table but the first, which only says who holds what, is of claims.
-	_, claims, _ := strings.Cut(page, "\n## A stranger")
 	rows := 0
-	for line := range strings.Lines(claims) {
+	for line := range strings.Lines(page) {
 		if !strings.HasPrefix(line, "| ") || strings.HasSuffix(line, "| test |\n") {
 			continue
 		}
 		rows++
 		if !namedTest.MatchString(line) {
-			t.Errorf("this claim in docs/security.md names no test: %s", line)
+			t.Errorf("this claim in internal/threat-model.md names no test: %s", line)
 		}
 	}
 	if rows == 0 {
-		t.Error("found no claims in docs/security.md")
+		t.Error("found no claims in internal/threat-model.md")
 	}
 }

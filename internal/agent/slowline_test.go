@@ -87,7 +87,7 @@ func timeToArm(t *testing.T, kept handshake.Kept, trip time.Duration, clusters .
 }
 
 // A key is good for a day and a half. A home that starts with an older one is answered with a notice,
-// and must then say hello. "Any node of its last directory will do, however old its key" (docs/security.md).
+// and must then say hello. Any node that it knew will do, however old its key (docs/security.md).
 func TestAHomeOnASlowLineReplacesAnExpiredKey(t *testing.T) {
 	for _, trip := range []time.Duration{8 * time.Second, 16 * time.Second, 30 * time.Second} {
 		c := clusterOf(5, 1, nil)

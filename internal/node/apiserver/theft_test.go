@@ -47,7 +47,7 @@ func (w *world) jump(by time.Duration) {
 // Each route that a token can change something by must be in the threat model,
 // which says how the change is undone.
 func TestTheThreatModelCoversEveryChangeThatATokenCanMake(t *testing.T) {
-	model := string(must(os.ReadFile("../../../docs/security.md")))
+	model := string(must(os.ReadFile("../../threat-model.md")))
 	var spec struct {
 		Paths map[string]map[string]struct{ Security []map[string][]string }
 	}
@@ -58,7 +58,7 @@ func TestTheThreatModelCoversEveryChangeThatATokenCanMake(t *testing.T) {
 		for method, op := range methods {
 			route := fmt.Sprintf("`%s %s`", strings.ToUpper(method), path)
 			if _, byToken := op.Security[0]["token"]; byToken && method != "get" && !strings.Contains(model, route) {
-				t.Errorf("docs/security.md does not say how %s is undone: say so, or let only the authority use it", route)
+				t.Errorf("internal/threat-model.md does not say how %s is undone: say so, or let only the authority use it", route)
 			}
 		}
 	}

@@ -1,5 +1,5 @@
 // Command fit makes the figures of measured homes from four files of measurements, which are other
-// people's and are not shipped. docs/simulator.md says where they come from.
+// people's and are not shipped. ../README.md says where they come from.
 package main
 
 import (
