@@ -282,3 +282,26 @@ The other 3,700 were cut. They were causes that a bug's page gives, repeats of `
 - We meant to delete the rare cases. But many were stated nowhere else except in the code, so they got a page here. No test keeps that page true.
 - The known issues gained three faults from [the trial of FCR-N](trying-fcr-n.md#what-is-left). Nine entries went to the limits, as designed or as having no fix. K49 is one, and its test is still marked. Each numbered entry was checked against its page. Those with no page were not played again.
 - A script showed that no guide's commands, hidden checks, headings or numbered steps changed. The tests that play them were not run again, and no new reader has tried the shorter pages.
+
+## Pages for contributors
+
+Eight pages of the manual mixed what an operator needs with what only someone who changes the code does. Counts are by `wc -w`, and "before" is the parent of 87db1c46.
+
+| page | before | left in `docs/` | where the rest went |
+|---|---|---|---|
+| `checker.md` | 4,846 | 0 | [Beside the checker](../internal/sim/check/README.md), uncut |
+| `history.md` | 3,600 | 0 | [Beside its package](../internal/sim/history/README.md), uncut |
+| `testing.md` | 1,819 | 0 | [`TESTING.md`](../TESTING.md), less the table of CI's lanes |
+| `security.md` | 4,583 | 1,399 | [The claims and their tests](../internal/threat-model.md) |
+| `architecture.md` | 4,063 | 2,016 | [The map of packages, and the links into the code](../internal/README.md) |
+| `simulator.md` | 2,443 | 851 | Notes on [the homes](../internal/sim/home/README.md), on [many machines](../internal/sim/multihost/README.md) and on [the simulator](../internal/sim/README.md) |
+| `scenario-format.md` | 1,711 | 1,680 | It is a reference, and users need nearly all of it |
+| `README.md` | 451 | 429 | |
+| **all eight** | **23,516** | **6,375** | |
+
+**Of the 17,141 words that left the manual, 15,958 only moved, and 1,183 were cut.** The first figure is how much the pages outside `docs/` grew. The cut is net of about 170 new words on FCR-N.
+
+What was cut repeated something else: the flags in `prearm help`, the liars' strategies in their comments, the lanes in `.ci/run`, and the planted bugs in their test. That last list had already fallen behind the test.
+We left the checker's rules and the history's format whole, though they describe code. The second checker is written from the history's page, and the first one's tolerances are justified on its own, so the code cannot stand in for either.
+
+The cost is that a Debian package no longer holds the pages under `internal/`, and its manual names their paths in the source instead. Nobody new has read the shorter pages.
