@@ -1,3 +1,3 @@
 // Package api holds the types that the operator's API sends and receives as JSON.
-// Package client makes the calls, and docs/api.md describes them.
+// Package client makes the calls, and docs/openapi.json describes them.
 package api

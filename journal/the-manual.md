@@ -305,3 +305,24 @@ What was cut repeated something else: the flags in `prearm help`, the liars' str
 We left the checker's rules and the history's format whole, though they describe code. The second checker is written from the history's page, and the first one's tolerances are justified on its own, so the code cannot stand in for either.
 
 The cost is that a Debian package no longer holds the pages under `internal/`, and its manual names their paths in the source instead. Nobody new has read the shorter pages.
+
+## The protocol, the API and the agent
+
+Counts are by `wc -w`.
+
+| page | before | after | what left it |
+|---|---|---|---|
+| `protocol.md` | 12,726 | 10,461 | What no device must do: pacing, signposts, notes, status and dates in several eras. Also the cluster's own behaviour, and some reasons |
+| `api.md` | 7,611 | 1,418 | The tables of routes and fields, and all of settlement |
+| `statements.md`, which is new | | 1,559 | |
+| `agent.md` | 5,526 | 3,252 | The exact times for each fault, and what the drivers assume |
+| `baseline.md`, `register-maps.md` | 2,057 | 1,828 | How the agent tells that a draw has settled, and which limits it reads |
+| **together** | 27,920 | 18,518 | The aim was 17,000 |
+
+**The aim is not met, and nearly all of the 9,402 words only moved.** The notes beside [the protocol](../protocol/README.md), [the agent](../internal/agent/README.md) and [settlement](../internal/core/settlement/README.md) have 7,031 words, and the routes' new descriptions in `openapi.json` have 1,433.
+So the project has only about 900 words fewer. More than that was deleted, mostly routes and fields that `openapi.json` already had, but each moved account left a short one behind.
+
+- Our wrong guess was that much of the protocol was reasons. Nearly all that remains is a format or a rule that binds some device, so it could be shorter only by leaving out the markets' products. Every rule keeps its number.
+- A package holds only `docs/` and `journal/`, so the notes need the source.
+- `openapi.json` gives each route's role, but not whether it needs a quorum. The API's page still lists that, and no test compares the list with the code.
+- No new reader has tried these pages, and no device has been written from the shorter protocol.

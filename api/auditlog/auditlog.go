@@ -1,5 +1,5 @@
 // Package auditlog is the hash that chains the audit log. The cluster uses it to
-// write an entry, and a client to check one. docs/api.md gives the same formula.
+// write an entry, and a client to check one. docs/openapi.json gives the same formula.
 package auditlog
 
 import (

@@ -7,5 +7,5 @@
 - **Fix.** If the inverter has shown our timer, and a renewal finds what may be our setpoint with none, it releases that and ends the response.
 - **Tests.** `sunspec.TestACommandWithNoTimerIsNotWrittenOverAfterARenewalBrokeOff` fails without it.
 - **Run again.** The real agent releases the inverter once, and writes no more. The other eleven cases are as before.
-- **Cost.** That command is ended, not left alone, as [the agent's page](../../docs/agent.md#in-service) says: it may be our own, and nothing else would end it.
+- **Cost.** That command is ended, not left alone, as [the agent's notes](../../internal/agent/README.md#the-equipment) say: it may be our own, and nothing else would end it.
 - **Attacked.** The twelve cases were run again with real agents. No setpoint was written over another's, and no command with a timer was ended. Reading the change showed nothing more.

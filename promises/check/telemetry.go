@@ -1,6 +1,6 @@
 package main
 
-// This file judges telemetry (docs/guides/sell.md), and plays and judges changes of rating (docs/api.md).
+// This file judges telemetry (docs/guides/sell.md), and plays and judges changes of rating (docs/openapi.json).
 
 import (
 	"fmt"

@@ -28,7 +28,7 @@ func (w *world) trace(end int64) {
 			w.dips[len(w.dips)-1].to, inDip = w.crossed(release, t), false
 		}
 	}
-	// Stays under 5 s apart count as one, and an event is a stay that reaches 49.8 Hz (prearm's docs/api.md).
+	// Stays under 5 s apart count as one, and an event is a stay that reaches 49.8 Hz (prearm's docs/statements.md).
 	var stays []span
 	for i, hz := range w.hz {
 		if t := int64(i) * tick; hz < release && (i == 0 || w.hz[i-1] >= release) {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"prearm/api"
@@ -50,5 +51,20 @@ func TestTheDescriptionSaysWhichChangesNeedATurnAndWhereToGetIt(t *testing.T) {
 	}
 	if given := spec.Paths["/healthz"]["get"].Responses["200"].Headers; !given[api.TurnHeader].Required || !given[api.NowHeader].Required {
 		t.Errorf("GET /healthz gives %+v", given)
+	}
+}
+
+func TestEveryDescriptionIsOfARoute(t *testing.T) {
+	var spec struct {
+		Paths map[string]map[string]struct{ Description string }
+	}
+	if text, err := New(Config{}).OpenAPI(); err != nil || json.Unmarshal(text, &spec) != nil {
+		t.Fatal("the description cannot be read:", err)
+	}
+	for _, d := range descriptions {
+		method, path, _ := strings.Cut(d.pattern, " ")
+		if spec.Paths[path][strings.ToLower(method)].Description != d.text {
+			t.Errorf("%s is no route, or is described twice", d.pattern)
+		}
 	}
 }
