@@ -38,7 +38,8 @@ const (
 	restAfter     = 5*second + time.Duration(id%10_000)*time.Millisecond
 
 	// start is the cluster's time when a trial begins.
-	start unit.UTC = 1_767_225_600_000
+	start unit.UTC    = 1_767_225_600_000
+	era   checkin.Era = 70_001
 	// mostRequests bounds what one trial keeps. The longest needs some 300.
 	mostRequests = 20_000
 )
@@ -209,7 +210,7 @@ func (b *bench) serve(node uint16, sealed []byte) []byte {
 }
 
 func (b *bench) reply(q *request) checkin.Reply {
-	a := checkin.Reply{Number: q.Number, Recorded: q.Version, PartSaved: q.Part != nil, Time: start.Add(b.now), Era: 1, Next: interval, Resend: second}
+	a := checkin.Reply{Number: q.Number, Recorded: q.Version, PartSaved: q.Part != nil, Time: start.Add(b.now), Era: era, Next: interval, Resend: second}
 	if n := len(q.Reports); n > 0 {
 		a.Saved = q.Reports[n-1].Number
 	} else if !q.AckOnly {

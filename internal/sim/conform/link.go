@@ -42,6 +42,7 @@ var linkRules = []Rule{
 		epoch := b.rotateKey()
 		b.answerOnce(func(a *checkin.Reply) { a.Renew = true })
 		b.must(b.await(2*interval, func(q *request) bool { return q.epoch == epoch }) != nil, "it still uses the old key")
+		b.mustFor("handshake", b.hellos[0].Nonce != b.hellos[len(b.hellos)-1].Nonce, "its hello has the nonce of a welcome that it has accepted")
 	}),
 	rule("revocation", "the-handshake", "Once revoked, it hands the equipment back, and never responds or sends again.", func(b *bench) {
 		b.arm(step)

@@ -13,6 +13,7 @@ var planRules = []Rule{
 		b.arm(step)
 		offer := b.next().Offer
 		b.must(offer <= rating, "it offers %d W, and can give only %d W", offer, rating)
+		b.must(b.takes(func(p *plan.Plan) { p.Curve.Watts, p.Lease = offer, 600*second }), "it refused a grant of its whole offer, for the envelope's lease_s")
 	}),
 	rule("empty-plan", "reply", "It takes a plan of no watts, and then gives nothing.", func(b *bench) {
 		b.arm(step)
@@ -82,7 +83,7 @@ var planRules = []Rule{
 	}),
 	rule("come-back", "plans", "It comes back after next, silence_s or half of its lease, whichever is soonest (rule 7).", func(b *bench) {
 		b.arm(step)
-		for _, c := range []struct{ next, lease, due int }{{12, 120, 12}, {3600, 16, 8}, {3600, 600, 40}} {
+		for _, c := range []struct{ next, lease, due int }{{12, 120, 12}, {3600, 16, 8}, {3600, 500, 40}} {
 			asked := b.answerOnce(func(a *checkin.Reply) { a.Next, a.Plan.Lease = seconds(c.next), seconds(c.lease) })
 			wait := b.next().at - asked.at
 			// Rule 9 may halve the wait.

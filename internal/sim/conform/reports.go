@@ -27,6 +27,7 @@ var reportRules = []Rule{
 	rule("report", "report", "A report gives the plan, the depth, the duration, the baseline and the time to full power.", func(b *bench) {
 		b.arm(step)
 		crossed, version := b.dip(4*second), b.version
+		b.play(49_700, second)
 		released := b.recover()
 		r := b.nextReport().Reports[0]
 		b.must(r.Number == 1 && r.Version == version && r.Curve == step, "it is report %d, of version %d and %d W; it should be 1, of %d and %d W", r.Number, r.Version, r.Curve.Watts, version, share)
@@ -74,7 +75,7 @@ var reportRules = []Rule{
 		crossed := start.Add(b.dip(2 * second))
 		b.recover()
 		r := b.nextReport().Reports[0]
-		b.must(r.Dating.Era == 1 && r.Dating.Uncertainty <= atOnce, "its date is of era %d, within %v; every reply had era 1, and took %v", r.Dating.Era, r.Dating.Uncertainty, tick)
+		b.must(r.Dating.Era == era && r.Dating.Uncertainty <= atOnce, "its date is of era %d, within %v; every reply had era %d, and took %v", r.Dating.Era, r.Dating.Uncertainty, era, tick)
 		b.must(r.Crossing.Sub(crossed).Abs() <= r.Dating.Uncertainty+filterDelay, "its crossing is %v, and that was at %v", r.Crossing, crossed)
 	}),
 	rule("report-proof", "proving-reports", "A request with a report is signed, and any tags are right.", func(b *bench) {
@@ -134,15 +135,17 @@ var reportRules = []Rule{
 		b.always = func(_ *request, a *checkin.Reply) { a.EpochMark = 7 }
 		b.sendsAgain(r, "that a restore may have lost")
 	}),
-	rule("theft", "after-a-theft-or-a-restore", "After a theft it sends its saved reports again.", func(b *bench) {
+	rule("theft", "after-a-theft-or-a-restore", "After a theft it sends its saved reports again, under a new key.", func(b *bench) {
 		r := b.firstReport().Reports[0]
 		b.run(2 * second)
 		d := *b.directory
 		d.Serial++
 		d.LastTheft = d.Serial
 		b.directory = d.Sign(b.authority.Private())
-		b.replaceKey()
+		epoch := b.rotateKey()
+		b.always = func(q *request, a *checkin.Reply) { a.Renew = q.epoch != epoch }
 		b.sendsAgain(r, "that a stolen node may have thrown away")
+		b.must(b.requests[len(b.requests)-1].epoch == epoch, "it still uses the key that the thief has")
 	}),
 }
 

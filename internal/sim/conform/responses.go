@@ -66,7 +66,8 @@ var responseRules = []Rule{
 		b.arm(step)
 		b.endsAt(ownMomentAfter(b.dip(second), b.terms.Sustain))
 		b.keeps(deep, 0, interval)
-		b.mustFor("frozen", b.next().Offer == 0, "it offers power after its response has stopped")
+		q := b.next()
+		b.mustFor("frozen", q.Frozen && q.Offer == 0, "once its response has stopped, it does not say frozen and offer nothing")
 	}),
 	rule("owner-limit", "responding", "The owner's limits end a response (rule 13).", func(b *bench) {
 		b.arm(step)
