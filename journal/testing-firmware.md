@@ -45,6 +45,40 @@ its own release and `watch`. It still refuses a credential of the high side or o
 
 Against `prearm dev --product nordic-fcr-d-up` it was granted 3,060 W. It gave 765, 1,530, 3,060 and 306 W at 49.8, 49.7, 49.5 and 49.86 Hz, which is the line exactly, and its report was saved. That was one run, by hand.
 
+## A maker's trial
+
+A new user, in the role of a maker, followed the guide as typed, and it worked. They then planted 45 bugs in copies of the JavaScript device, in three rounds, and ran the whole command on each.
+They had read the trials' code, so many bugs aim at gaps, and these are not the rates that a stranger would meet.
+
+| round | bugs | passed every trial | what those were |
+|---|---|---|---|
+| 1 | 27 | 15 | A lease counted from the last resend; energy or a version in 32 bits; a plan of no watts misread, or ignored; an unknown option refused; a report's number stuck, or lost at a reboot; its nonce, baseline or `to_full` wrong; any restore slot obeyed; a fallback with no end, or no delay; an offer over the rating |
+| 2, after those were mended | 8 | 4 | No fallback after a lapse; a reply's boot unchecked; `resend` ignored; any `saved` taken to cover all reports |
+| 3, likewise | 10 | 6 | The last depth in place of the lowest; a grant of the whole rating refused; a fixed era; a stolen key kept; one hello nonce for good; not `frozen` once stopped |
+
+All 25 now fail, by eight new rules and stricter old ones. **The share that passed did not fall, so a fourth round would find more.** One planted fault for each rule shows that a trial can fail, and not that it covers its rule.
+Most gaps were of two kinds. The bench used the value that a lazy device would assume (era 1, a `resend` of 1 s, small versions, a flat dip), or did a thing only once (one dip, one report, no lost request).
+
+Three variants that keep the rules failed nothing: a battery that ramps, a basic device with no tags, and lines that end in CR LF. The faults were these:
+
+| fault | what happened | now |
+|---|---|---|
+| A script starts the firmware | The power cut killed only the script. The firmware saw its input close and saved its state, so one that never synced **passed**. A hung one outlived Ctrl-C | The whole process group is killed |
+| It crashes on a forged directory | The run ended with no verdicts | It fails `no-crash`, and the other trials go on |
+| A line that goes past full power | It also failed `lease-end`, `reboot-voids` and `full-power`, which it kept | It fails only rules of lines |
+| It hangs, prints rubbish or is missing | Exit 2, with the cause | The same |
+| The command is stopped for 65 s | All of eight runs passed. By the code, its watchdog could fire between two lines, and that would read as a crash | That gives no verdict |
+| FCR-N | It was not listed at all | `continuous` is unjudged |
+
+One leak is left. If the command itself ends by SIGKILL or SIGHUP, firmware that is both hung and behind a script goes on running.
+
+Against five real nodes that sold 3 kW of FCR-D, the device gave 765, 1,530, 3,060 and 306 W, as before. A node was killed in mid-dip. It was re-armed 1.3 s after frequency came back, and 1 s of that is the release. That was one run.
+
+**A second reading of rules 4 and 8.** Both only allow more, so firmware that followed the old words still conforms. No promise of capacity rests on what was dropped.
+
+- A lease counts from a request's first sending however long it lives, and a request that is too old is not resent. But the new sentence made every request one "that may live over 10 s", which must bear the nonce. It was reworded.
+- A `holding` that the plan covers adds nothing to the ceiling, so its end frees nothing. `Ledger.Outdated` gave as its reason that a device has always given such a request up. One may now go unanswered until it is too old, which costs time and no safety, and the Go device always did so.
+
 ## What it costs
 
 A whole run on the JavaScript device took 42 s of processor, and 140 s in all on six cores that were shared with several builds. That is one run, and none was made on an idle machine.

@@ -130,6 +130,18 @@ func TestAnInterruptEndsHungFirmwareBehindAScript(t *testing.T) {
 	must(t, err)
 }
 
+func TestAPauseOfTheTestIsNoCrashOfTheFirmware(t *testing.T) {
+	t.Parallel()
+	h, err := startHarness(t.Context(), []string{"cat"}, t.TempDir())
+	must(t, err)
+	defer h.kill()
+	h.watchdog.Reset(0) // between two lines
+	h.out.Scan()        // returns once it has closed the pipes
+	if _, err := h.tell("done"); err == nil || errors.Is(err, errEnded) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAHarnessThatCannotBeRunIsNoVerdict(t *testing.T) {
 	t.Parallel()
 	for script, want := range map[string]string{

@@ -80,7 +80,9 @@ func (h *harness) kill() {
 }
 
 func (h *harness) tell(line string) (actions []action, err error) {
-	h.watchdog.Reset(patience)
+	if !h.watchdog.Reset(patience) {
+		return nil, fmt.Errorf("the test itself stood still for %v: run it again", patience)
+	}
 	_, _ = io.WriteString(h.in, line+"\n") // if it has gone, reading says so
 	for lines := 0; h.out.Scan(); lines++ {
 		words := strings.Fields(h.out.Text())
