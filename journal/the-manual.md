@@ -326,3 +326,38 @@ So the project has only about 900 words fewer. More than that was deleted, mostl
 - A package holds only `docs/` and `journal/`, so the notes need the source.
 - `openapi.json` gives each route's role, but not whether it needs a quorum. The API's page still lists that, and no test compares the list with the code.
 - No new reader has tried these pages, and no device has been written from the shorter protocol.
+
+## A new reader of the shorter pages
+
+A reader who had not seen the product followed the README and its links at fd7b72aa, on four cores that other tests kept busy. So no time here is a measurement. The findings are model-labelled.
+Commands ran as typed, on real processes, but for other loopback addresses.
+
+| what ran | result |
+|---|---|
+| The first tutorial | One record, `delivered`, of 22,039 J. The site then offered 7,000 W and 3,680 W, as the page says |
+| The second | 600 records, of which 144 delivered, with a pay factor of 1 |
+| `guides/fcr-n.md` | The inverter gave about 1,300, 300 and 3,845 W, as the page says |
+| The demo with 1,000 homes, after `git clone` of a `file://` address and `go install` | 1,000 records, and none missing |
+| From `guides/sell.md`: the first commands, the product of one's own, `forecast` and `telemetry show` | All worked |
+
+No command failed on its own page. These statements were wrong or missing, and are mended:
+
+| page | it said | the truth, and how we know |
+|---|---|---|
+| `sell.md`, `fcr-n.md` | `envelope widen` allows more | Each widening must name the earlier ones' products too. After the first guide's command, the second guide's was refused. Only the help said so |
+| `sell.md` | A forecast needs nine days of history | The region must have had that product on nine of the last 28 days, as the command says |
+| `limits.md` | The promise check's last run held in 16 of 17 trials | That was the run before. [The last](promise-check/README.md#the-run-at-20bd9352) held in 15 |
+| `security.md` | A home's 42 receipts are seven weeks of events | By calculation, they are three days under FCR-D, at the hundred events a week that `sell.md` gives |
+| `limits.md` | An offline home keeps every report for nearly seven years | By the same calculation, about 11 weeks under FCR-D. Neither was played |
+| `limits.md`, `sell.md`, README | A region sells one product, and a cluster answers one direction | FCR-N is beside that product, and answers both |
+| README | The least wait of 240,000 homes was 0.8 s | The benchmarks' least is 0.92 s |
+
+About 110 other passages were reworded. Most used a word before it was explained, such as *dip*, *lease*, *fallback*, *cover* and *shared*, or had an "it" that could mean two things. The eight pages are together a little shorter.
+
+**Left as it is.**
+
+- The refusal of a second widening gives the first one's time, and not its products. `envelope show` lists them.
+- The second tutorial's statement says that 0.190 of its 0.366 kWh is "assumed from baselines". The page does not say why.
+- Many limits and known issues still need the glossary, which both pages now link to.
+
+**Not tried.** A package: `deploy/release` builds three architectures with their bridges, and the manual has no way to build for one machine alone. Nor `go test ./...`, the console or the owner's page in a browser, or the rest of `sell.md`.
