@@ -26,6 +26,9 @@ Two thresholds differed at first, so Prometheus could page while the console was
 
 Three rules about rates are in Prometheus alone.
 
+One region's `contract_short` is a warning but no alarm: as one, it would page twice beside its cause, and be recorded after every dip. But where the cause is the notice `region_arming`, the console's bar was dark for five minutes.
+So the console adds that warning from the capacity, which it already reads, unless the region has an alarm of its own. The metric `prearm_region_contract_short` has it too. `PrearmRegionShort` still waits, so that no dip pages.
+
 ## Who watches
 If every node looked, calls would grow as the square of the cluster. So only the leader does, unless there is none. Then the five that could be elected do, and the winner records what it saw, so the loss of the quorum is itself in the history.
 A new leader gives each open alarm the usual ten seconds, since its own election may hide the warning, and ending the alarm would lose the acknowledgement.

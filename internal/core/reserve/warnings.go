@@ -92,6 +92,11 @@ func Alarming(warnings []api.Warning) []api.Warning {
 	return slices.DeleteFunc(slices.Clone(warnings), func(w api.Warning) bool { return w.Code == "contract_short" && w.Region != "" })
 }
 
+// WarnedShort reports whether the warnings tell of a region's own shortfall.
+func WarnedShort(warnings []api.Warning, region string) bool {
+	return slices.ContainsFunc(warnings, func(w api.Warning) bool { return w.Code == "contract_short" && w.Region == region })
+}
+
 // warnOfRestore names the shards that have not relearnt their plans, since any one of them holds the whole fleet.
 func warnOfRestore(w *health.Warnings, until time.Time, readings []Reading) {
 	message := "The cluster was restored, accepted a loss or outvoted a shard's leader, and raises no share until it has relearned its devices' plans."

@@ -14,6 +14,7 @@ import (
 	"prearm/api"
 	"prearm/api/topology"
 	"prearm/internal/core/fleet"
+	"prearm/internal/core/reserve"
 	"prearm/internal/node/gateway"
 )
 
@@ -177,6 +178,7 @@ func (m metricWriter) capacity(c api.Capacity) {
 		gauge("share_watts", "What the contract asks of the region, even while it is stood down.", float64(r.Sold()))
 		gauge("share_limit_watts", "The share that bounds its plans in force; the old one during a change.", float64(r.ShareLimit))
 		gauge("floor_watts", "What is surely armed. A shard that was not heard adds nothing.", float64(r.Armed))
+		m.flag("region_contract_short", "Whether it is warned of as short, though the fleet is not.", reserve.WarnedShort(c.Warnings, r.Name), "region", r.Name)
 		if !r.LoansUnknown {
 			gauge("lent_watts", "Budget that other regions cover.", float64(r.Lent))
 			gauge("borrowed_watts", "Budget covered for other regions.", float64(r.Borrowed))

@@ -5,18 +5,20 @@ import { el, fill, panel, table } from "./dom.js";
 import { date, show } from "./feed.js";
 import { count, duration, plural } from "./format.js";
 import { dateTime, timeOfDay } from "./time.js";
+import { troubles } from "./troubles.js";
 import { seconds } from "./watch.js";
 import { reworded } from "./wording.js";
 
 const TONES = { critical: "alarm", warning: "warning", notice: "quiet" };
 const HISTORY_SHOWN = 500;
 
-const since = (alarm, now) => `since ${now - seconds(alarm.began) < 86400 ? timeOfDay(alarm.began) : dateTime(alarm.began)}`;
+const since = (alarm, now) => alarm.began && `since ${now - seconds(alarm.began) < 86400 ? timeOfDay(alarm.began) : dateTime(alarm.began)}`;
 const precedence = (alarm) => (alarm.code === "contract_short" ? Infinity : seconds(alarm.began));
 const acknowledged = (alarm) => `${alarm.acknowledged_by} at ${timeOfDay(alarm.acknowledged)}`;
 
 // acknowledgement says who has seen an alarm, or is a button for whoever may say that they have.
 function acknowledgement(alarm, { watch, user }, outcome) {
+  if (!alarm.began) return null;
   if (alarm.acknowledged_by) return el("span", `acknowledged by ${acknowledged(alarm)}`);
   if (!alarm.id) return el("span", "not yet recorded");
   if (!operates(user)) return el("span", "not acknowledged");
@@ -34,7 +36,7 @@ export function alarmBar(node, context) {
   node.append(body, outcome);
 
   function update() {
-    const standing = alarms.value?.filter((alarm) => alarm.severity !== "notice") ?? [];
+    const standing = troubles(context.watch).filter((alarm) => alarm.severity !== "notice");
     const unseen = standing.filter((alarm) => !alarm.acknowledged_by);
     const candidates = unseen.length ? unseen : standing;
     const [first] = candidates.filter((alarm) => alarm.severity === candidates[0].severity).sort((a, b) => precedence(a) - precedence(b));
@@ -52,12 +54,13 @@ export function alarmBar(node, context) {
   return { update };
 }
 
-export function attentionPanel({ alarms }) {
+export function attentionPanel(watch) {
+  const { alarms } = watch;
   const body = el("div.scroll", { id: "warnings", tabindex: 0 });
   const node = panel(".warnings", "Needs attention", "", body);
 
   function update() {
-    const all = alarms.value ?? [];
+    const all = troubles(watch);
     date(node, alarms, all.length ? el("a", { href: "#/alarms" }, plural(all.length, "alarm")) : "");
     // Many regions with one trouble have one remedy, which is said once.
     const kinds = [...new Set(all.map((alarm) => alarm.code))].map((code) => all.filter((alarm) => alarm.code === code));
@@ -80,7 +83,7 @@ export function alarmsPage(context) {
 
   const item = (alarm) => el(`li.${TONES[alarm.severity]}`,
     el("p", reworded(alarm.message)), el("p.remedy", alarm.remedy),
-    el("p.note.buttons", el("span", `${alarm.severity}, ${since(alarm, watch.now)}`), el("code", alarm.code), acknowledgement(alarm, context, outcome)));
+    el("p.note.buttons", el("span", [alarm.severity, since(alarm, watch.now)].filter(Boolean).join(", ")), el("code", alarm.code), acknowledgement(alarm, context, outcome)));
   const row = (alarm) => [
     dateTime(alarm.began),
     alarm.ended ? duration(seconds(alarm.ended) - seconds(alarm.began)) : el("b", "open"),
@@ -91,10 +94,11 @@ export function alarmsPage(context) {
 
   function update() {
     date(panels[0], watch.alarms);
-    show(standing, watch.alarms, (all) => (all.length ? el("ul", all.map(item)) : el("p.quiet", "Nothing.")));
+    const all = troubles(watch);
+    show(standing, watch.alarms, () => (all.length ? el("ul", all.map(item)) : el("p.quiet", "Nothing.")));
     date(panels[1], history, `the latest ${HISTORY_SHOWN}`);
-    show(past, history, (all) => (all.length
-      ? table(["Began", "Lasted", "<Severity", "<What", "<Acknowledged"], all.toSorted((a, b) => seconds(b.began) - seconds(a.began)).map(row))
+    show(past, history, (recorded) => (recorded.length
+      ? table(["Began", "Lasted", "<Severity", "<What", "<Acknowledged"], recorded.toSorted((a, b) => seconds(b.began) - seconds(a.began)).map(row))
       : el("p.quiet", "None yet.")));
   }
   return { node: el("div.alarms", panels), update };
