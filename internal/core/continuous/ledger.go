@@ -115,17 +115,13 @@ func (l *Ledger) Share(position int) unit.Watts {
 	return l.homes[position].floor()
 }
 
-// Holding returns how one home stands, or nil if nothing that it said of the product still stands.
-func (l *Ledger) Holding(position int) *roster.Holding {
+// Holding returns how one home stands at a time on the fast clock, or nil if nothing that it said of the product still stands.
+func (l *Ledger) Holding(position int, now unit.Instant) *roster.Holding {
 	if position >= len(l.homes) || l.homes[position].heardUntil == 0 {
 		return nil
 	}
 	h := &l.homes[position]
-	holding := &roster.Holding{Held: h.held.watts, Sent: h.newest(), Floor: h.floor(), Reach: h.reach}
-	if h.sureUntil != 0 {
-		holding.Left = h.sureUntil.Sub(l.fast)
-	}
-	return holding
+	return &roster.Holding{Held: h.held.watts, Sent: h.newest(), Floor: h.floor(), Reach: h.reach, Left: max(h.sureUntil.Sub(now), 0)}
 }
 
 // MayHold reports whether a home may have a share in force.

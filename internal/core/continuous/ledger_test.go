@@ -450,6 +450,15 @@ func TestTheSumsHoldWhateverBecomesOfPackets(t *testing.T) {
 	}
 }
 
+func TestAHomesLeaseIsNoLongerStraightAfterASnapshot(t *testing.T) {
+	s := newStreet(t, 1, 10).armedFor(10_000)
+	restored := new(Ledger)
+	restored.Read(piecewise.Of(s.snapshot()), len(s.batteries))
+	if got, was := restored.Holding(0, s.clock.Fast), s.Holding(0, s.clock.Fast); *got != *was || got.Left <= 0 || got.Left > lease {
+		t.Errorf("a snapshot turns %+v into %+v", was, got)
+	}
+}
+
 func TestAFleetWithNoSuchProductKeepsNothing(t *testing.T) {
 	s := newStreet(t, 9, 10)
 	s.assignment.Continuous = nil

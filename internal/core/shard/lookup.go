@@ -58,7 +58,7 @@ func (s *Shard) device(i int) roster.Device {
 	state, cause := s.standing(i)
 	return roster.Device{
 		State: state, Cause: cause, HighestRating: s.roster.Rating(i), Program: l.Program, Tags: l.Tags,
-		FullWithin: s.contacts[i].about.fullWithin(), SensorLag: c.about.sensorLag(), Continuous: s.continuous.Holding(i),
+		FullWithin: s.contacts[i].about.fullWithin(), SensorLag: c.about.sensorLag(), Continuous: s.continuous.Holding(i, s.ledger.Now.Fast),
 		Member: s.rated(i), Heard: c.heard, Offer: a.Offer, Revocation: s.roster.Revocation(c.id),
 		LargestFallback: s.largestFallback(i), Held: a.Held.Plan, Sent: a.Sent.Plan, Left: s.ledger.SureFor(a),
 		Floor: a.Floor().Watts, Ceiling: a.Ceiling().Watts, Responding: a.Frozen, Saved: c.filing.Count(),
