@@ -84,6 +84,14 @@ func (r *Roster) vetHeld(applicants []Applicant, t Terms) error {
 	return nil
 }
 
+// FallbackCurve returns a device's fallback of so many watts. Switched loads' steps lie along the line that batteries follow.
+func FallbackCurve(id checkin.DeviceID, switched bool, watts unit.Watts) plan.Curve {
+	if switched {
+		return plan.Curve{Level: 1 + plan.Level(uint64(id)%uint64(plan.Deepest))}.WithWatts(watts)
+	}
+	return plan.Curve{Shape: plan.Line}.WithWatts(watts)
+}
+
 // mayHold reports whether a shard could have given the applicant a curve that has a share.
 func (a Applicant) mayHold(c plan.Curve) bool {
 	if a.Kind.Switched() {

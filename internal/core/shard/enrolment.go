@@ -104,7 +104,7 @@ func (s *Shard) fallback(a roster.Applicant, expected int, leastShare unit.Watts
 		return plan.Curve{}
 	}
 	s.pool -= a.Rating
-	return fallbackCurve(a.ID, true, a.Rating)
+	return roster.FallbackCurve(a.ID, true, a.Rating)
 }
 
 // stopServing takes a member out of the floor and the counts, unless it is out already.

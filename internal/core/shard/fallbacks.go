@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"prearm/internal/core/moves"
+	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -51,14 +52,6 @@ func (s *Shard) countPooled(position, sign int) {
 		s.pooled.loads += sign
 		s.pooled.sent += unit.Watts(sign) * unit.Watts(c.fallbacks.sent)
 	}
-}
-
-// fallbackCurve returns a device's fallback of so many watts. Switched loads' steps lie along the line that batteries follow.
-func fallbackCurve(id checkin.DeviceID, switched bool, watts unit.Watts) plan.Curve {
-	if switched {
-		return plan.Curve{Level: 1 + plan.Level(uint64(id)%uint64(plan.Deepest))}.WithWatts(watts)
-	}
-	return plan.Curve{Shape: plan.Line}.WithWatts(watts)
 }
 
 // hearFallback notes which fallback a request acknowledges. It comes before the ledger hears the request.
@@ -125,7 +118,7 @@ func (s *Shard) sentFallback(position int) checkin.NewFallback {
 	if c.fallbacks.sent == c.fallbacks.enrolled {
 		return checkin.NewFallback{}
 	}
-	return checkin.NewFallback{Given: true, Curve: fallbackCurve(c.id, s.ledger.Account(position).Switched, unit.Watts(c.fallbacks.sent))}
+	return checkin.NewFallback{Given: true, Curve: roster.FallbackCurve(c.id, s.ledger.Account(position).Switched, unit.Watts(c.fallbacks.sent))}
 }
 
 // doubtFallback counts the largest fallback that a stolen node may have left with a device, until it takes another plan.
@@ -140,7 +133,7 @@ func (s *Shard) doubtFallback(position int) {
 func (s *Shard) largestFallback(position int) plan.Curve {
 	m, f := s.roster.Member(position), s.contacts[position].fallbacks
 	if most := max(f.held, f.sent); most != f.enrolled {
-		return fallbackCurve(m.ID, m.Kind.Switched(), unit.Watts(most))
+		return roster.FallbackCurve(m.ID, m.Kind.Switched(), unit.Watts(most))
 	}
 	return m.Fallback
 }
