@@ -44,7 +44,7 @@ func (m *mark) covers(l lapse) bool {
 
 // markedSchedules are the kept schedules that still fail.
 var markedSchedules = map[string]mark{
-	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000},
+	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000, someOrders: true},
 	"TestHandOverSchedules/5100023": {bug: "V1602", regions: []string{"east"}, from: 23.465, to: 28.5, most: 21_741},
 	"TestHandOverSchedules/7400008": {bug: "V1602", regions: []string{"east"}, from: 22.8, to: 30, most: 22_000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
