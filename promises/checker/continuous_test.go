@@ -88,6 +88,8 @@ func TestForgedContinuousPlans(t *testing.T) {
 		{"records lack a minute of what was saved", "settlement: device", eachQuarterRecord(func(r *quarterRecord) { r.Length -= 60 })},
 		{"they are unplaced for no reason", "settlement: device", eachQuarterRecord(func(r *quarterRecord) { r.Status = "unplaced" })},
 		{"they have a tenth more energy", "energy: the quarter-hour", eachQuarterRecord(func(r *quarterRecord) { r.Up, r.Down = r.Up*11/10, r.Down*11/10 })},
+		{"300 J more of each event are called assumed", "baseline:", func(f forger) { f.notes(assumedField, func(mj int64) int64 { return mj + 300_000 }) }},
+		{"an event's baselines are 20 W too high", "baseline:", func(f forger) { f.notes(baselineField, func(w int64) int64 { return w + 20 }) }},
 		{"an event's baselines leave the line out", "baseline:", func(f forger) {
 			f.homes(func(devices [][]record) {
 				for _, own := range devices {

@@ -68,6 +68,8 @@ const lineRises = 30 * time.Second
 type lineSums struct {
 	// acked counts a share in every tick that it touches.
 	acked, inForce, sustained, gives sum
+	// leased counts the homes that have a valid plan.
+	leased sum
 }
 
 type lineFleet struct {
@@ -96,7 +98,7 @@ func judgeContinuous(folder history.Folder, w *world, t *totals, found *findings
 	}
 	f := &lineFleet{world: w, totals: t, found: found, terms: terms, figures: Continuous{Product: w.Continuous.Product}}
 	for range w.Regions {
-		f.regions = append(f.regions, lineSums{make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks)})
+		f.regions = append(f.regions, lineSums{make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks)})
 	}
 	f.sortRecords()
 	homes, err := judgeLanes(folder, w, t, f.judgeHome)
@@ -105,7 +107,7 @@ func judgeContinuous(folder history.Folder, w *world, t *totals, found *findings
 	}
 	found.add(homes)
 	for _, r := range f.regions {
-		for _, s := range []sum{r.acked, r.inForce, r.sustained, r.gives} {
+		for _, s := range []sum{r.acked, r.inForce, r.sustained, r.gives, r.leased} {
 			s.accumulate()
 		}
 	}
@@ -150,6 +152,7 @@ func (f *lineFleet) judgeHome(d *device, life *history.Life) {
 	add(inForce, h.held)
 	add(sustained, h.sustains)
 	add(gives, h.gives)
+	add(leased, h.leased)
 }
 
 // fleetWide stands for every region at once.
@@ -175,6 +178,7 @@ func acked(r *lineSums) sum     { return r.acked }
 func inForce(r *lineSums) sum   { return r.inForce }
 func sustained(r *lineSums) sum { return r.sustained }
 func gives(r *lineSums) sum     { return r.gives }
+func leased(r *lineSums) sum    { return r.leased }
 
 // sold returns the least and the most that a region or the fleet had sold at one moment of a span.
 func (f *lineFleet) sold(region int, s span) (least, most float64) {

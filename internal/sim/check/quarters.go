@@ -17,8 +17,9 @@ const (
 	quarterEdge = 4 * time.Second
 	// logWithin is how early or late a second of the measured log may be: its date's doubt, and the second itself.
 	logWithin = 3 * time.Second
-	// logRounding is the worst for three homes, as when a sale ends: a trace has draw and baseline each to the nearest 10 W.
-	logRounding = 30
+	// logRounding is the worst for one home: a trace has draw and baseline each to the nearest 10 W.
+	// It is allowed for up to lastHomes, as when a sale ends.
+	logRounding, lastHomes = 10, 3
 	// scoreWithin is how far a score may be from the true error, as a part of the sale.
 	scoreWithin = 0.01
 	// talliesWithin is how long a connected home in a small fleet may keep a tally: its turn comes each minute, and then its check-in.
@@ -141,15 +142,19 @@ func (h *lineHome) secondsIn(tallies map[history.Tally]int, q span) (seconds, n 
 // talliesDue reports whether the home has had time, with no fault in force, to send all its tallies of a quarter-hour.
 func (h *lineHome) talliesDue(q span) bool {
 	from := q.from
-	for s, leased := range h.leased.each {
-		if leased > 0 && s.meets(q) {
+	for s, valid := range h.leased.each {
+		if valid > 0 && s.meets(q) {
 			from = min(s.to, q.to)
 		}
 	}
 	for _, fault := range h.Faults {
 		from = max(from, h.lasting(fault).to)
 	}
-	return from+talliesTake(h.Regions) <= min(h.until, h.Duration)
+	regions := h.Regions
+	if len(h.Moves) == 0 {
+		regions = regions[h.life.Region:][:1]
+	}
+	return from+talliesTake(regions) <= min(h.until, h.Duration)
 }
 
 // addEnergy sets a record beside what the home truly gave while its line asked for power each way.
@@ -239,7 +244,8 @@ func (f *lineFleet) checkLogs() {
 				f.name(region), s.Armed, seconds(t), armed)
 			least, most := f.over(region, around, gives)
 			_, plans := f.over(region, around, inForce)
-			doubt := max(energyWithin*plans, logRounding) + max(plans-float64(s.Covered), 0) + 3*f.liars(region)
+			_, homes := f.over(region, around, leased)
+			doubt := max(energyWithin*plans, logRounding*min(homes, lastHomes)) + max(plans-float64(s.Covered), 0) + 3*f.liars(region)
 			f.found.Energy.judge(least-doubt <= float64(s.Gives) && float64(s.Gives) <= most+doubt, "the log of %s has %d W at %s, and its homes gave %.0f to %.0f W",
 				f.name(region), s.Gives, seconds(t), least, most)
 		}

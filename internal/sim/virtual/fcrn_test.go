@@ -134,6 +134,18 @@ func recordedPoints(millihertz []float64) (points []scenario.Point) {
 	return append(points, scenario.Point{At: time.Duration(len(millihertz)-110) * time.Second, Hz: 50})
 }
 
+func TestFCRNIsFollowedLoggedAndRecorded(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	s, err := scenario.Load("testdata/fcr-n.yaml")
+	must(t, err)
+	s.Name, s.Faults, s.Contract.Lease, s.Duration = "fcr-n-calm", nil, 2*time.Minute, 10*time.Minute
+	s.Continuous.Sales = []scenario.ContinuousSale{{At: 90 * time.Second, For: 330 * time.Second, MW: map[string]float64{"north": 0.02, "south": 0.01}}}
+	s.Frequency.Points = swaying
+	o := play(t, s, crash)
+	o.demandLine(t, 0.999, 0.03)
+	o.demand(t, o.Continuous.Logged > 0.97 && o.Continuous.Missing == 0, "%v", o.Continuous)
+}
+
 // Bytes are counted for 100 s in which only the frequency changes. The shard is just large enough for the usual pace:
 // in a smaller one, any home with spare power for dips checks in more often, whatever else it sells.
 func TestFCRNTakesUnderTwoMegabytesADay(t *testing.T) {
