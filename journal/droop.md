@@ -96,11 +96,11 @@ The other rows' dips come two minutes later. In the last, heaters still stand in
 **No rule follows every trace with a share that needs its heaters.** Let the share be *S*, the batteries offer *B*, and the heaters *H*. Let frequency swing *n* times between the two ends of the line, and never reach the release.
 Full pay needs at least 0.97 *S* at the deep end, and at most 0.03 *S* at the shallow one. Batteries can swing by only *B*, since no plan may ask one to charge. So on every fall, loads of 0.94 *S* − *B* must be shed that were on.
 They have 3 *H* of sheddings between them. So if *S* > *B* / 0.94, pay is lost once *n* > 3 *H* / (0.94 *S* − *B*). That holds whoever chooses the loads, and whatever they know.
-That bound lets a rule choose fresh heaters for each fall, and so begins later than the product does. Today's protocol allows no such choice, and then **three falls are enough.**
+That bound lets a rule choose fresh heaters for each fall, and so begins later than the product does. Between two check-ins, or in a cut, today's protocol allows no such choice, and then **three falls are enough.**
 A load sheds whenever frequency passes the step in its plan (promise 1), and plans change only at a check-in. So let three falls to the deep end come between two check-ins, or in a cut. The loads that hold plans give at least 0.97 *S* − *B*, and each has been shed three times.
 Now frequency recovers to the shallow end, and there are two worlds. In one it goes on to the release, and in the other it falls again. No home can tell them apart.
 If those loads stay off, the first world gets too much, by over 3% if *S* > *B* / 0.94. If they come back, they may not be shed again, and the second world is short by as much. Either loses pay, and the second also fails the grid in a deep dip, so they stay off.
-Between *S* = *B* and that share, loads could hold under 3% only if the plans aimed at a bare 97%, which is [the same exchange](tolerance.md#what-no-rule-can-keep) as beside fallbacks. For shallower swings the argument shows less: a new curve, by which batteries count the falls, might follow some.
+Between *S* = *B* and that share, loads could hold under 3% only if the plans aimed at a bare 97%, which is [the same exchange](tolerance.md#what-no-rule-can-keep) as beside fallbacks. For slower or shallower swings the argument shows less: new plans between the falls, or a new curve, by which batteries count the falls, might follow some.
 
 The 180 MW that must sell are such a share, since those homes' batteries offer 168 MW. A rule can only raise the number of falls that it takes, and these would do so:
 

@@ -10,7 +10,7 @@ The [limits](../docs/limits.md) and the [known issues](../docs/known-issues.md) 
 - *Shut out* means that such an agent is given no share or test there, or its reading is not counted.
 
 A reader who wrote none of the fixes made this table at b4318f4e, from the bugs' pages and the source. The 21 rows that it found partly open were later rewritten by those who closed them, and then [corrected by a second reader](bugs/checker.md#the-rows-that-those-commits-closed). Each test exists, and none is marked as expected to fail. That reader ran none of them.
-That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows were rewritten afterwards, and [another reader corrected them](bugs/checker.md#five-arguments-that-no-fix-exists). S10's was rewritten too, and later those of B755, B1493, B1301 and C770. They have had no second reader.
+That reader left C770 partly open, and found the proofs of O402, B1494, B1301 and C491 wanting. Those five rows were rewritten afterwards, and [another reader corrected them](bugs/checker.md#five-arguments-that-no-fix-exists). S10's was rewritten too, and later those of B755, B1493, B1301 and C770. The last two [have had a second reader](bugs/checker.md#three-more-arguments), and the others have not.
 Reported shortfalls, delays and the stated limits of a stolen node were not on the list: see [the older table](known-faults.md) and [the index](bugs/README.md).
 
 | id | fault | state | test | what is left |
@@ -41,7 +41,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [S10](bugs/S10-forged-readings-of-clocks.md) | A stolen meter token invented dips | said | `apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`, `apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`, `cli.TestPaySaysThatHomesReportedADipWhichIsNoEvent`, `apiserver.TestTheMonthSaysThatHomesReportedADipWhichIsNoEvent` | Mended where most homes were heard. Otherwise no fix exists, and it says `unwitnessed`. The token can still hide a dip. The command, the hours' file, the API's month and the console then say that homes reported one, or that the reports could not be read in time |
 | | **Each kind of change had its own budget: [the tolerance](tolerance.md)** | | | |
 | [B1494](bugs/B1494-a-share-that-moves-in-a-dip-overshoots.md) | A share that moved in a dip overshot | said | `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne`, `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf` | That dip is mended. A second one can lose pay, after the lease and before 2% of the responses have ended. [No rule keeps both that pay and the 97%](tolerance.md#what-no-rule-can-keep) while a plan has no time of starting, and `growth_beside_responses` says so beforehand |
-| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or 6% less two loads in a small shard of them. [No rule](tolerance.md#what-no-rule-can-keep) passes 6%, and the last half point is our choice of room for homes that stop. `fallbacks_beside_plans` says so beforehand |
+| [B1301](bugs/B1301-fallbacks-beside-cover-lose-the-pay.md) | Fallbacks beside cover overshot | said | `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` | It is mended up to 5.5% of the contract, or about 6% less two loads in a small shard of them. [No rule](tolerance.md#what-no-rule-can-keep) passes 6%, and the last half point is our choice of a band, and of room for homes that stop. `fallbacks_beside_plans` says so beforehand |
 | [B1500](bugs/B1500-a-turn-by-watts-still-gives-less-than-either.md) | A turn to `static` gave less than either contract | mended | `virtual.TestADipInATurnToASmallerShareIsPaidInFullWhileAnotherRegionGrows` | A large loan beside a growing region was not played |
 | [B1501](bugs/B1501-a-turn-with-heaters-overshoots.md) | With heaters it gave more | mended | `virtual.TestADipLateInATurnWithHeatersIsPaidInFull` | |
 | [V1510](bugs/V1510-old-responses-stand-beside-a-whole-new-share.md) | Old responses stood beside a whole new share | mended | `virtual.TestOldResponsesLeaveNoMoreInForceThanTheirPeakAfterATurn` | A region that turns to batteries can be short in its place, and reports it |
@@ -50,7 +50,7 @@ Reported shortfalls, delays and the stated limits of a stolen node were not on t
 | [C1600](bugs/C1600-any-change-restarted-a-smaller-contract.md) | Any other change restarted a smaller contract | mended | `virtual.TestOtherChangesDoNotRestartASmallerContract` | |
 | [C1601](bugs/C1601-a-total-that-was-never-held.md) | The fleet's capacity was a total that was never held | mended | `shardserver.TestFloorsAreAddedUpAsOfOneMoment` | |
 | | **Equipment was sold for what it cannot do: [admission](admission.md)** | | | |
-| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters, [no rule follows every trace of three falls](droop.md#more-falls-than-sheddings) with today's curves. The statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
+| [C770](bugs/C770-switched-loads-lose-pay-under-droop.md) | Slow cars, and heaters that were shed again, lost droop's pay | said | `virtual.TestDroopIsPaidInFullWithCars`, `TestDroopIsPaidInFullInAFastRecoveryAfterSeveralFalls`, `reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`, `TestAStatementAccountsForThePayThatHeatersLoseByStayingOff` | Any heater stays off after its third shedding, as the released manual promised, so three falls in one dip can lose pay. That is mended where batteries carry the share. For one that needs its heaters, [no rule follows every trace of three falls](droop.md#more-falls-than-sheddings) with today's curves. That is shown only for quick, deep falls. The statement gives `stayed_off_w`. Agents of 0.2.0 keep their shares, and their heaters are late after two. `loads_return_late` says that beforehand |
 | K28 | Loads fell short at half depth | mended | `shard.TestADroopRegionCanDeliverWhatItMaySellAtEveryDepth` | |
 | [C290](bugs/C290-loads-hold-a-long-product-at-first.md) | Homes that stopped lost a long product's pay | mended | `shard.TestALongTimedProductGoesToNoLoad` | Pay is still lost if owners opt out of over 8% |
 | [K59](bugs/K59-a-dip-in-a-hand-over-lost-pay.md) | Like loads could not sum to the share | mended | `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance` | A cluster's first contract is not checked, and gets `share_misfit` |

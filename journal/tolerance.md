@@ -110,13 +110,13 @@ The checker counts the second dip's responses as old too, since they began withi
 | the least that the east could deliver | 362 kW, for about 20 s | 376 kW, for about 4 s |
 | if it is cut off 30 s after that release, and a short third dip follows | promise 5 holds | **promise 5 breaks:** 432 kW are in force, where the limit is 427 |
 
-That is why no room can be given. To be whole, the shard must renew 388 kW of plans beside the 62, and each lasts a lease. The second peak ends 46 s after its release.
+By promise 5's own words the gap is forced: the limit is 427 kW, the loads hold 62, and 365 is under 97%. Only the checker's peaks allow more, and that room cannot be given under whole leases. To be whole, the shard must renew 388 kW of plans beside the 62, and each lasts a lease. The second peak ends 46 s after its release.
 So from a lease before then, a renewal outlasts that peak. A third dip keeps the loads off past it, and in a cut nothing can shorten the plans. Until the cut, the shard has the same inputs in both worlds.
 
-Only leases that end with the peak would be safe. The loads come back in its last 8 s, so those leases would shrink to a second or two, and any election would end them. We did not build that.
+Only leases that end with the peak would be safe. The loads come back in its last 8 s, so those leases would shrink to a second or two, and any election would end them. We did not build that, so by the checker's reading the gap is a trade-off, and not forced.
 If the second dip comes just after the lease, there is no second peak, and the gap is forced without any cut. **So the trial `products` will break line 15 again** in most draws that turn the east to `nordic-fcr-d-up`, which is one in three.
 
-The first peak's room, which the product does use, is open to the same argument in its last lease. It fades slowly in the checker, and no test has shown a breach. We did not search for one.
+The first peak's room, which the product does use, is open to the same argument in its last lease. It fades slowly in the checker. A second reader played seven cuts against it, and found no breach within a cut, but [one as the cut heals](bugs/V2230-a-region-refills-beside-loads-that-are-off.md).
 
 **The warning.** `contract_short` went by the fleet's sum, in which the others' surplus hid the east. It now also names each region that is under 97% with its loans.
 We first made that an alarm too. Recording it changed the course of 8 schedules in 18, so it is only a warning of `capacity` and `status`. The region's alarm is still that of its cause, which here is a notice for five minutes.
@@ -163,7 +163,7 @@ A dip gets *P* + *F* in the first world, and *P* in the second. Full pay needs *
 
 That takes *P* to be exact. But a home can stop at any moment, and its place is filled a round trip later at best. Add a third world: the lapsed homes have no power, and homes with *d* stop just before the dip.
 The 97% then needs *P* − *d* ≥ 97, so *F* ≤ 6 − *d*. And plans move one home at a time, so they rest anywhere in a band, which must fit as well. The last half point is those two: 0.1 for homes that stop, and a band of 0.4.
-They are our figures, and no theorem fixes them. What is proved is the exchange: a rule that pays in full beside *F* leaves at most 6 − *F* for stops and for its band. So each tenth by which the limit rose would lose pay, and the 97%, in a world where it is now kept. Our limit is 5.5.
+They are our figures, and no theorem fixes them. What is proved is the exchange: a rule that pays in full beside *F* leaves at most 6 − *F* for stops and for its band. So a higher limit needs less room for stops, which would lose pay where it is now kept, or a narrower band, which we did not try. Our limit of 5.5 is a trade-off.
 
 **Loads.** We first let only batteries make way, so that a region of loads lost pay from 3%. A second reader saw that nothing forced that. Loads now make way too, if the largest fits between the marks, which is 0.3% of the shard's budget:
 2.4 MW for cars of 7 kW. In `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks`, with fallbacks of 4.9% and no battery, a dip got 103.6% before, and now stays within 103%.

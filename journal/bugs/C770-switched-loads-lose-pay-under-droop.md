@@ -2,7 +2,7 @@
 
 Fixed by [admission](../admission.md): a line that follows takes no car, and heaters for at most 15% of a sale. The ranking below is deleted, and both marks are gone. A heater that is shed a second time now [comes back once frequency has swung clear](../droop.md#a-swing-is-no-hover).
 
-After its third shedding it [stays off](../droop.md#three-sheddings-and-not-ten), so three falls in one dip can lose pay. Where batteries can carry the share, heaters now hold too little for that (`virtual.TestDroopIsPaidInFullAfterFourFallsIfBatteriesCanCarryIt`). For a share that needs them [no rule follows every trace](../droop.md#more-falls-than-sheddings), and with today's curves none follows every trace of three falls. The statement gives their power. No test is marked.
+After its third shedding it [stays off](../droop.md#three-sheddings-and-not-ten), so three falls in one dip can lose pay. Where batteries can carry the share, heaters now hold too little for that (`virtual.TestDroopIsPaidInFullAfterFourFallsIfBatteriesCanCarryIt`). For a share that is over the batteries' offer by more than about 6%, [no rule follows every trace](../droop.md#more-falls-than-sheddings). With today's curves, none follows three falls from end to end that come between two check-ins or in a cut. Slower or shallower falls lose pay too, and nothing shows that they must. The statement gives their power. No test is marked.
 
 The heaters of 0.2.0 still come back late, and keep their shares. The warning `loads_return_late` says so in a preview, and in the status from a day before the sale (`reserve.TestDroopFromEarlierAgentsLoadsIsWarnedOfBeforehand`).
 We did not shut them out: a fleet that sells `droop` would lose up to 15% of its share as the cluster is upgraded, in every hour, to avoid a loss in a rare dip. The warning counts every agent of 0.2.0 in a region with heaters, since a summary does not say which have one.

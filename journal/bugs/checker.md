@@ -997,3 +997,37 @@ The second reader also read the three late fixes, and found nothing in them that
 | 19d908ba: a gateway tells homes to avoid nodes that have moved | The list is advice for the first four resends. It still names two nodes at most, and never the home gateway | Moved nodes can push a dead one off the list. A node is named even if only its API has moved, or the home has its place from another gateway's signpost. Each costs only resends |
 | 5f9e90f6: a seat that abstains says that it is not electable | Neither the census nor a vote reads that flag. The seat surveys afresh in each round, and stands again if the others cannot do without it. The campaign of last resort ignores the flag | Its test does not play two seats that abstain at once |
 | 8c0231f3: no turn spends the surplus of a shard of loads alone | It only keeps a share that the home already has, while the plans are within the high mark. The cut that an overfull shard owes is decided first, and the ceiling is applied afterwards | It also applies where there are batteries, but none offers anything. It has no test of its own, and its cost in even duty was not measured |
+
+## The changes from 4391f607 to 090adab2
+
+A second reader, who wrote none of them, read the removed and altered lines of every test, checker and scenario. No limit of a released product's test was eased, and no mark was added.
+
+| change | verdict |
+|---|---|
+| ccb1b45d: each second of FCR-N's log may be off by 30 W | **Looser than rounding forces, and tightened.** A trace goes by 10 W, so the old 2% could not be met by one small home. But the floor also passed 30 W from no home at all. It is now 10 W for each home with a plan, up to three (`TestALogMayBeOffOnlyByItsOwnHomesRounding`). Schedules 27 and 59 still pass |
+| 8aa5b7ec: tallies are due later in a large region | **Looser, and tightened.** The protocol's `tally_every` never promised a minute. But every home got the largest region's time. It now gets its own region's, unless homes move. A region's size still stands for its shard's, and a short run of a large fleet judges few tallies or none |
+| ce186058: the test of bytes goes from 70 homes to 400 | **Looser, and partly restored.** It failed at 11 MB a day, so the 2 MB are shown only for a shard of 400 homes or more. It also dropped, undeclared, its demands on the error, the energy and missing records, and its demand on the log fell from 97% to 50%. `TestFCRNIsFollowedLoggedAndRecorded` makes them again, on the old fleet |
+| af4b7d00, a3f01527: the week's stores become 5 to 15 kWh, and it sells by the battery | **Looser: a workload was changed after it failed.** The old sale was 1.8 kW a battery, and by the journal a booking is refused over about 1.7, so it was never promised. But the new stores are half as large again, and the sale is the same. No test sells all that small stores may, which would have been as strict. Our two plays of that did not finish |
+| 8aa5b7ec: a few tallies may all be rounded the worst way | Looser for under 22 homes, and forced: a record has whole watts. It never allows over half a watt a home |
+| d9d7a218: no record is asked of a home that gave its share up before the quarter-hour | Looser, and right: such a home has no plan to tally. It had no test, and now has `TestOnlyAHomeThatGaveItsShareUpMayLackARecord` |
+| b3b9f8e7: line 104 of the promise check | Looser, and right: a revision cannot know whether a device came before an end that its trace lacks. The fault of nodes that it asks for is nearly always there, so the narrow part is the time. It takes a revision's last gap for an open end. The failing record was not kept, so **nobody has seen it pass the new rule** |
+| 0de2f925: both checkers' notes leave out a continuous line | The same with no line. With one, assumed energy may be anywhere in the line's last second, which an inverter's lag forces. Two new forgeries fail: a baseline that is 20 W out, and 300 J more called assumed |
+| 28cb2807: a quarter-hour's score | Not declared. Its 2 points become 1, but a score may also leave out what 3 s of misdating could explain. So it is stricter on a score that is too bad, and can be looser on one that is too good. The log's rule has the same 3 s |
+| 071bcda0: CI draws two continuous schedules, and not three. 43ab0907, dfd34eec: 17 that failed are left to the audit | **Looser, for CI's time,** and the first was not declared. Schedule 3 passes under order 1 |
+| 7f04ce9e: the caveat `late` goes by the product | It changes the product, and no check. Fewer records say it: under FCR-D, none of a battery that begins within 7.5 s, though promise 1 allows it only 2.5 s for all. The page of limits said that a slowed battery's record does, and now says that it may |
+| c72186c4: the second checker's `lease` for FCR-N | As strict. A plan that had ended before it came hid the valid one before it. It now allows nothing itself, and the 2.5 s are the same |
+| 28cb2807, b0b0019b: `home.Delivered`, and `home.Able`, which was not declared | As strict. Both are the same with no line. The first is the true draw with no response, less the true draw. The second no longer counts the line's power as reserve for dips |
+| ce186058, 8c242677: an allowance for the line's lag | Taken out again. `energy.go` is as it was. The scenario's longer block stays, which is more to hold |
+| a3f01527, 7f103d2d, b3c085a4, 32f626c9, 45f29c35: unit tests follow new rules | As strict. Each demands exact figures, or a band as narrow |
+| c5aa7cf3: `grow` reads money, but for its new region and for equal rates | Stricter. No trial that had those demands loses them |
+| b3b9f8e7, c72186c4, 1f7e37ae: the promise check's other changes | Stricter, or the same rules in shared code. Ten trials may now run at once |
+| 90810263 takes a mark off. 7f04ce9e, a00928c7, a6e5471e, c65263b0, 23e9cd93, 1399280e and 687054b9 add demands | Stricter |
+| 9d103747, b0b0019b, 420f2e62, be6a6d3c, a67cd967, a9f3aa06, 1f68a21d, 39fb195c, 87db1c46 | As strict. They follow new names and fields. b51d2357 changes a new benchmark's product, which no test plays |
+
+### Three more arguments
+
+| argument | is it a proof? |
+|---|---|
+| [B1301](../tolerance.md#what-no-rule-can-keep) | **A proof beyond 6%, and a trade-off under it.** The page said that the last half point could come only from the room for homes that stop. Four fifths of it are the band, and no narrower band was tried. For loads, 6% less two of them is a worst case, and the product was measured against it at three sizes |
+| [C770](../droop.md#more-falls-than-sheddings) | **A proof, of one case:** a share over *B* / 0.94, today's curves, the limit of three sheddings, and three falls from end to end between two check-ins or in a cut. It holds too if only some loads come back. It does not show that slower or shallower falls must lose pay, as they do |
+| [The gap in `products`](../tolerance.md#why-a-second-dip-forces-a-gap) | **A proof by promise 5's words, and a trade-off by the checker's peaks.** With those, shorter leases might keep both, at the risk of a lapse in an election. The product itself uses such a peak, and playing that found [V2230](V2230-a-region-refills-beside-loads-that-are-off.md) |
