@@ -998,7 +998,7 @@ The second reader also read the three late fixes, and found nothing in them that
 | 5f9e90f6: a seat that abstains says that it is not electable | Neither the census nor a vote reads that flag. The seat surveys afresh in each round, and stands again if the others cannot do without it. The campaign of last resort ignores the flag | Its test does not play two seats that abstain at once |
 | 8c0231f3: no turn spends the surplus of a shard of loads alone | It only keeps a share that the home already has, while the plans are within the high mark. The cut that an overfull shard owes is decided first, and the ceiling is applied afterwards | It also applies where there are batteries, but none offers anything. It has no test of its own, and its cost in even duty was not measured |
 
-## The changes from 4391f607 to 090adab2
+## The changes from 4391f607 to 2daf98db
 
 A second reader, who wrote none of them, read the removed and altered lines of every test, checker and scenario. No limit of a released product's test was eased, and no mark was added.
 
@@ -1022,6 +1022,8 @@ A second reader, who wrote none of them, read the removed and altered lines of e
 | c5aa7cf3: `grow` reads money, but for its new region and for equal rates | Stricter. No trial that had those demands loses them |
 | b3b9f8e7, c72186c4, 1f7e37ae: the promise check's other changes | Stricter, or the same rules in shared code. Ten trials may now run at once |
 | 90810263 takes a mark off. 7f04ce9e, a00928c7, a6e5471e, c65263b0, 23e9cd93, 1399280e and 687054b9 add demands | Stricter |
+| ae69d13e: V1511's mark need not show under every order | The product is allowed the same lapse. But the test no longer says when the bug is mended |
+| a97db7c1, 1cafe5e0: a planted bug and the threat model's tests follow text that has moved | As strict |
 | 9d103747, b0b0019b, 420f2e62, be6a6d3c, a67cd967, a9f3aa06, 1f68a21d, 39fb195c, 87db1c46 | As strict. They follow new names and fields. b51d2357 changes a new benchmark's product, which no test plays |
 
 ### Three more arguments
