@@ -14,7 +14,7 @@ const (
 	// receiptBytes keeps a state with no unsaved report inside one 4,096-byte page of
 	// flash. A write costs a whole page anyway, so receipts add no wear.
 	receiptBytes = 3900
-	// maxReceipts is about seven weeks of events.
+	// maxReceipts is about seven weeks of events under static, but three days of them under FCR-D.
 	maxReceipts = receiptBytes / (reportBytes + breakpointBytes)
 	// receiptPoints is as many as a backlog keeps, since receipts can become one again.
 	receiptPoints = pointsPerReport * MaxBacklog

@@ -18,7 +18,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [K3](bugs/K3-given-up-disk-discards-its-reports.md) | A given-up disk discards its reports | Fixed |
 | K4 | A restore or an accepted loss drops what came since | Exempt: promise 6 covers two lost disks |
 | [N15](bugs/N15-skip-races-a-slow-entry.md) rest | A held seat that loses its disk applies a skipped entry | Fixed |
-| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | No fix exists on a fixed disk. Real dips have room for nearly seven years. The record says `unplaced`, which a test demands |
+| [B60](bugs/B60-merged-reports-are-in-no-statement.md) | Merged reports are in no statement | No fix exists on a fixed disk. Real dips have room for nearly seven years under `static`, and about 11 weeks under FCR-D. The record says `unplaced`, which a test demands |
 | [K5](bugs/K5-audit-log-lacks-a-decision.md) | The audit log lacks a decision | Fixed. An enrolment can still lack its second entry |
 | [B113](bugs/B113-low-frequency-crowded-out-dips.md) rest | Hours at 49.8 Hz crowd dips out of the meter | Fixed |
 | [B181](bugs/B181-long-kept-dip-posted-in-parts.md) rest | A long dip is posted in part | Fixed |

@@ -5,7 +5,7 @@
 - **Symptom.** A home whose backlog is full merges those with the least energy. The merged report is saved with its energy, and its records say `unplaced`, so those events are settled short (promise 10).
 - **Proof.** A home that is cut off for *n* dips must keep each one's energy to within 2%, which is at least a bit for each. For a disk of *b* bits and *n* over *b*, two histories that differ in some event leave the same disk. The cluster has heard nothing else, so it settles one of them wrongly.
   Sharing the merged energy out would only be a guess, and would pay for false trips. A home that stops responding when it is full would break promise 1.
-- **How far it reaches.** The bound can be moved, but not removed. It is nearly seven years of events with no check-in, or a faulty sensor, whose false trips are merged first (`device.TestAFlappingSensorCostsARealDipNothing`).
+- **How far it reaches.** The bound can be moved, but not removed. With no check-in, it is reached after nearly seven years under `static`, but after about 11 weeks under FCR-D, at a hundred events a week. Both figures are calculated. It is also reached by a faulty sensor, whose false trips are merged first (`device.TestAFlappingSensorCostsARealDipNothing`).
   An event is over 2% short only if such homes gave over 2% of it. No energy goes unreported, and `prearm strays` lists it.
 - **Test.** `device.TestAReportOfSeveralDipsSaysHowMany` and `apiserver.TestAMergedReportLeavesItsRecordUnplacedAndIsListed` demand those words. They replace a marked test.
 - **Attacked,** by reading. The proof holds for any fixed disk. The 1,024 is a choice, as the page says.
@@ -28,13 +28,13 @@
 We had guessed that the disk sets the bound. The cluster's quota does (promise 8): it takes about 1,650 such reports at once, and then about 100 a day. Reports are saved in order, so real dips wait behind the false trips.
 Spilling to more files was not built, since it could only lengthen that wait.
 
-**It was not kept.** It helps a home that is cut off for over three years, and delays by weeks the pay of one whose sensor flapped for a few hours.
+**It was not kept.** It helps a home that is cut off for over three years under `static`, and delays by weeks the pay of one whose sensor flapped for a few hours.
 A bound of 1,500 would delay nothing for reports as brief as these, but only moves the bug. The patch also writes a state that earlier agents refuse, and fails `TestAFullBacklogLosesNoActivationAndNoEnergy`, which expects the merge at 1,024.
 The product gives no figure that it does not know: the records of merged reports say `unplaced`.
 
 ## Kept: one more report for each day
 
-Real dips come less than once a day, and false trips far more often. So the backlog has room for 1,024 reports, and one more for each day that its oldest has waited, up to 2,048.
+Under `static`, real dips come less than once a day, and false trips far more often. So the backlog has room for 1,024 reports, and one more for each day that its oldest has waited, up to 2,048.
 Each further report takes the room of twelve points of power, so the state still fits the agent's flash. A sensor that flaps for hours gains no room, and delays nothing.
 
 `device.TestYearsOfRealDipsEachKeepTheirOwnReport` has six years of 300 dips. Before, 777 were merged. Now each is saved: all but 127 at once, and those within two days, as the quota allows.
