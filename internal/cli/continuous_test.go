@@ -86,3 +86,11 @@ func TestAContinuousPlanIsCalledSureOnlyWhileItsLeaseIs(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedWideningNamesTheProductsThatItLacks(t *testing.T) {
+	o := newOperator(t)
+	o.types("envelope widen nordic-ffr nordic-fcr-n", command.ExitOK, "nordic-ffr")
+	o.types("envelope widen nordic-fcr-d-up", command.ExitFailed, "name those products too (missing: nordic-ffr, nordic-fcr-n)")
+	o.types("envelope widen nordic-fcr-d-up nordic-ffr", command.ExitFailed, "(missing: nordic-fcr-n)")
+	o.types("envelope widen nordic-fcr-d-up nordic-ffr nordic-fcr-n", command.ExitOK, "nordic-fcr-d-up")
+}

@@ -3,6 +3,8 @@ package apiserver
 import (
 	"context"
 	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -23,8 +25,43 @@ func (s *Server) envelopeRoutes() {
 			if len(in.Body.Signed) == 0 {
 				return nil, invalid("nothing is signed: see prearm envelope widen")
 			}
-			return nil, s.do(ctx, fleet.Command{Change: &fleet.Widen{Signed: warrant.Signed(in.Body.Signed)}})
+			signed := warrant.Signed(in.Body.Signed)
+			err := s.do(ctx, fleet.Command{Change: &fleet.Widen{Signed: signed}})
+			if refusedAs(err, fleet.Conflict) {
+				if missing := presetsLeftOut(s.cfg.FleetConfig(), signed); len(missing) > 0 {
+					return nil, huma.Error409Conflict(err.Error() + " (missing: " + strings.Join(missing, ", ") + ")")
+				}
+			}
+			return nil, err
 		})
+}
+
+// presetsLeftOut names the presets that homes may be asked for now, and could not be under a widening.
+// An operator's own products are not among them, since a widening holds limits and no names.
+func presetsLeftOut(config *fleet.Config, signed warrant.Signed) []string {
+	w, err := signed.Widening(config.Keys.Authority)
+	if err != nil {
+		return nil
+	}
+	now, then := config.Widest(), w.Apply(config.Envelope)
+	if then.Continuous != 0 { // a fleet has only one, so no other can be named beside it
+		now.Continuous = 0
+	}
+	kept := presetsWithin(config, then)
+	return slices.DeleteFunc(presetsWithin(config, now), func(name string) bool { return slices.Contains(kept, name) })
+}
+
+func presetsWithin(config *fleet.Config, e plan.Envelope) []string {
+	names := []string{}
+	for _, p := range contract.Presets {
+		if config.Schedule.Standing.Under(p).CheckEnvelope(e) == nil {
+			names = append(names, p.String())
+		}
+	}
+	if e.Continuous != 0 {
+		names = append(names, e.Continuous.String())
+	}
+	return names
 }
 
 // side returns the mirror through which every frequency and baseline passes, on its way in or out.
@@ -33,19 +70,11 @@ func (s *Server) side() plan.Side { return s.cfg.FleetConfig().Envelope.Side }
 func envelopeOf(config *fleet.Config) api.FleetEnvelope {
 	band, side := config.Band(), config.Envelope.Side
 	e := api.FleetEnvelope{
-		Envelope: api.EnvelopeOf(config.Widest(), plan.Curve{}), Presets: []string{},
+		Envelope: api.EnvelopeOf(config.Widest(), plan.Curve{}), Presets: presetsWithin(config, config.Widest()),
 		Nominal: band.Nominal().Hz(), Trigger: side.Hz(band.Trigger()), Release: side.Hz(band.Release()),
 	}
 	if config.Widening != nil {
 		e.Widened = config.Widening.Issued.Time()
-	}
-	for _, p := range contract.Presets {
-		if config.Schedule.Standing.Under(p).CheckEnvelope(config.Widest()) == nil {
-			e.Presets = append(e.Presets, p.String())
-		}
-	}
-	if p := e.Envelope.Continuous; p != 0 {
-		e.Presets = append(e.Presets, p.String())
 	}
 	return e
 }
