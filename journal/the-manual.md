@@ -356,8 +356,32 @@ About 110 other passages were reworded. Most used a word before it was explained
 
 **Left as it is.**
 
-- The refusal of a second widening gives the first one's time, and not its products. `envelope show` lists them.
-- The second tutorial's statement says that 0.190 of its 0.366 kWh is "assumed from baselines". The page does not say why.
+- The refusal of a second widening gives the first one's time, and not its products. `envelope show` lists them. [Since mended](#under-60000-words).
+- The second tutorial's statement says that 0.190 of its 0.366 kWh is "assumed from baselines". The page does not say why. [Since mended](#under-60000-words).
 - Many limits and known issues still need the glossary, which both pages now link to.
 
 **Not tried.** A package: `deploy/release` builds three architectures with their bridges, and the manual has no way to build for one machine alone. Nor `go test ./...`, the console or the owner's page in a browser, or the rest of `sell.md`.
+
+## Under 60,000 words
+
+The manual went from 62,545 words to **59,845**, by `wc -w docs/*.md docs/*/*.md`. Of those, 1,896 are the benchmarks, which this cut left alone. Nothing moved out of `docs/` this time.
+
+| what was cut | why it could go |
+|---|---|
+| About half of the glossary | Each of those words is explained on the page that uses it, or is no longer used |
+| The console's tables of columns, of pages, and of changes to a device | They repeated the monitoring guide, the page's own sections, and `prearm help` |
+| A column of the reasons why a statement will not close | Six of its seven rows gave the same flag, which is now said once |
+| Single sentences, on most pages | Another page or the help says the same, or they only described what a command prints |
+
+**We aimed at 59,400, and stopped short.** We ranked all pairs of sentences on different pages by their shared rare words, and read the first 125. Nearly all were definitions or steps that a guide needs in place.
+What remains to cut is the tests' names beside the promises, the accounts of what has not been run, and limits that a guide states too. We kept those, since a reader decides by them. So any new page must now replace old words.
+
+The protocol, the API, the statements and the agent also had their first new reader, who reworded about 35 passages. Every rule keeps its number and limits. The protocol's opening now says what the optional notes offer, and it links to `horizon`, which it had named without defining. Nobody wrote a device or a client from these pages.
+
+Three things that the last trial left are mended:
+
+- The second tutorial says why half of its energy is assumed. By the code, about a third of the simulated batteries start out charging, and the charging that a battery gives up counts as assumed. The tutorial was not played again.
+- The comments and pages that said "seven weeks" or "seven years" now say that this is under `static`.
+- A refused widening lists the presets that it lacks (`cli.TestARefusedWideningNamesTheProductsThatItLacks`). The API's server adds them, so the replicated refusal is unchanged. It cannot name an operator's own product, since a widening holds only limits.
+
+A script showed that no guide's or tutorial's commands, hidden checks, headings or numbered steps changed.
