@@ -134,6 +134,10 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 			lasting = 0
 		}
 		r.Offer = min(r.Offer, lasting, withKept(free-s[Event].Watts-other.Watts.Percent(other.KeptPercent)))
+		if back := &in.Holdings[opposite(side)]; back.Lent > 0 { // to grow into what [Input.sellable] leaves would cut the share for events
+			taken := (s[Event].Watts*unit.Watts(100+back.Event.KeptPercent) + 99) / 100
+			r.Offer = min(r.Offer, max(s[Continuous].Watts, (way.Watts-taken)*100/unit.Watts(100+unitSlice.KeptPercent)))
+		}
 		r.Reach = min(r.Reach, withKept(way.Watts))
 		store -= beneath
 	}

@@ -92,6 +92,46 @@ func TestRoomForTheLineTakesNothingFromAShareThatIsHeld(t *testing.T) {
 	h.want("the share of FCR-N", h.sides[plan.Low].Continuous(h.now).Watts, 140, 150)
 }
 
+// The 1,400 W that 3,000 W and a fifth more leave hold 1,044 W of FCR-N.
+func TestTheLineTakesNothingFromAShareUpwardsOfABatteryThatLendsBothWays(t *testing.T) {
+	h := newHome(t, 6000, rating, rating)
+	h.sides[plan.Low].wants = 3000
+	h.run(time.Minute, plan.Nominal)
+	h.sides[plan.Low].line = 3000
+	h.run(3*time.Minute, plan.Nominal)
+	h.wantShares("of a fleet that wants more", 1044, 3000, 0)
+}
+
+// The fleet that answers rises hears nothing of FCR-N. Its share is safe, and its checks of a booking go by the offer and the reach.
+func TestTheLineTakesNothingFromAShareDownwardsAndIsKeptOutOfThatOffer(t *testing.T) {
+	for name, storeWh := range map[string]float64{"short of power": 8000, "short of store": 3000} {
+		t.Run(name, func(t *testing.T) {
+			h := newHome(t, reserve/wattHour+storeWh/3, rating, rating)
+			h.full = reserve + storeWh*wattHour
+			low, high := &h.sides[plan.Low], &h.sides[plan.High]
+			high.wants = 3000
+			h.run(time.Minute, plan.Nominal)
+			low.line = 3000
+			for i := range 1200 {
+				h.run(time.Second, plan.Nominal+unit.Millihertz(i/60%3-1)*60)
+				if high.counts != 3000 {
+					t.Fatalf("after %d s, %d W are counted on downwards, beside %d W of FCR-N", i, high.counts, low.countsLine)
+				}
+			}
+			h.want("the share of FCR-N", low.countsLine, 700, 1500)
+
+			low.line, high.wants = 0, 0
+			h.run(3*time.Minute, plan.Nominal)
+			alone := h.manager.Equipment(plan.High, rating, &h.in)
+			low.line = 700
+			h.run(time.Minute, plan.Nominal)
+			beside := h.manager.Equipment(plan.High, rating, &h.in)
+			h.want("what 700 W of FCR-N take from the offer downwards", beside.Lasting-alone.Lasting, 700, rating)
+			h.want("what they take from its reach", alone.Reach[0]-beside.Reach[0], 700, rating)
+		})
+	}
+}
+
 // Promise 7.
 func TestBothPlansTogetherKeepToWhatIsLent(t *testing.T) {
 	h := regulating(t, 6000, 1000, 1000, 0)
