@@ -358,11 +358,14 @@ func TestLeaversGoAsOthersTakeOver(t *testing.T) {
 	}
 }
 
+// strikes leave the ledger to learn what homes hold.
+var strikes = map[string]func(*street){
+	"restore": func(s *street) { s.Ledger, s.learning, s.assignment.Epoch = new(Ledger), true, 2 },
+	"theft":   func(s *street) { s.assignment.LastTheft, s.assignment.ReturnTimeout = 1, 2*time.Minute },
+}
+
 func TestAfterARestoreOrATheftNoShareRises(t *testing.T) {
-	for name, strike := range map[string]func(*street){
-		"restore": func(s *street) { s.Ledger, s.learning, s.assignment.Epoch = new(Ledger), true, 2 },
-		"theft":   func(s *street) { s.assignment.LastTheft, s.assignment.ReturnTimeout = 1, 2*time.Minute },
-	} {
+	for name, strike := range strikes {
 		s := newStreet(t, 7, 100).armedFor(100_000)
 		strike(s)
 		s.forgotten = true
@@ -380,6 +383,25 @@ func TestAfterARestoreOrATheftNoShareRises(t *testing.T) {
 		s.learning, s.forgotten = false, false
 		s.run(2 * time.Minute)
 		s.holds(150_000)
+	}
+}
+
+func TestAFallingSaleTakesOneCheckInAfterARestoreOrATheftToo(t *testing.T) {
+	for name, strike := range strikes {
+		t.Run(name, func(t *testing.T) {
+			s := newStreet(t, 12, 100).armedFor(130_000)
+			strike(s)
+			s.forgotten = true
+			s.run(time.Minute)
+			s.holds(130_000)
+			s.sell(100_000)
+			least := s.run(round)
+			s.holds(100_000)
+			if least = min(least, s.run(lease)); least < 100_000 {
+				t.Errorf("the floor fell to %d W", least)
+			}
+			s.holds(100_000)
+		})
 	}
 }
 

@@ -138,13 +138,15 @@ func (l *Ledger) grant(h *home, q *checkin.Request, leaving bool) {
 func (l *Ledger) share(h *home, usable unit.Watts, leaving bool) unit.Watts {
 	old, aim := min(h.held.watts, h.offer), perMille(usable, aimPerMille)
 	needed := min(old, max(usable-l.floor, 0)) // until others have acknowledged more
+	part := portion(h.reach, aim, l.reach+h.reach)
 	switch {
 	case leaving:
 		return min(needed, l.offered-l.floor)
+	case l.learning() && l.planned+old > perMille(usable, limitPerMille): // none may rise, but all come down to a smaller sale
+		return min(max(part, needed), old)
 	case l.learning():
 		return old
 	}
-	part := portion(h.reach, aim, l.reach+h.reach)
 	if l.planned+part < usable {
 		part = aim - l.planned
 	}
