@@ -28,6 +28,8 @@ type Offer struct {
 	// Figures has Width bytes for each of some homes, in order of enrolment. It may leave out zeros at its end.
 	Width   int
 	Figures []byte
+	// EarnedIn, unless zero, is the shard that these homes were in then. They sent their tallies only after they had moved.
+	EarnedIn checkin.ShardID `cbor:",omitempty"`
 }
 
 // At returns the figure of the home at a place in Figures.

@@ -73,6 +73,19 @@ type Earning struct {
 	OfferedWh, Minor int64
 }
 
+// Merged adds up a home's earnings from several shards, so that it has one for each line, in order of day.
+func Merged(earnings []Earning) (merged []Earning) {
+	for _, e := range earnings {
+		if i := slices.IndexFunc(merged, func(m Earning) bool { return m.Line == e.Line }); i >= 0 {
+			merged[i].OfferedWh, merged[i].Minor = merged[i].OfferedWh+e.OfferedWh, merged[i].Minor+e.Minor
+		} else {
+			merged = append(merged, e)
+		}
+	}
+	sort.SliceStable(merged, func(i, j int) bool { return merged[i].Day < merged[j].Day })
+	return merged
+}
+
 // A credit is a home's motes in a line, in 128 bits, and the watt-milliseconds that it offered.
 type credit struct {
 	high, low uint64

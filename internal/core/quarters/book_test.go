@@ -328,7 +328,7 @@ func TestAHomeThatMovesHasOneRecordAndIsPaidOnce(t *testing.T) {
 	next.runUntil(old.now)
 	next.members.Add(old.members.Member(0))
 	next.shares = append(next.shares, 0)
-	next.book.Adopt(1, old.book.PaidUntil(0), &next.log)
+	next.book.Adopt(1, old.book.Pack(0, 1), &next.log)
 	next.send(1, first, second)
 	next.runUntil(2 * quarter)
 	next.send(1, next.tally(3, quarter+5*time.Minute, 10*time.Minute, 2000))
@@ -340,6 +340,18 @@ func TestAHomeThatMovesHasOneRecordAndIsPaidOnce(t *testing.T) {
 	old.wantWeights(0, 3000, 0)
 	next.wantWeights(0, 0, 0)
 	next.wantWeights(quarter, 0, 3000)
+	for _, until := range []time.Duration{0, 9 * quarter} {
+		next.runUntil(until)
+		reader := next.book.BeginWeights(earnings.OffersQuery{From: noon, To: noon.Add(time.Hour), Clocks: metered()}, &next.log, &next.members)
+		next.feed(reader)
+		var earned [2]int64 // here, and in the old shard
+		for _, o := range slices.Concat(reader.Filed, reader.Recent) {
+			earned[o.EarnedIn] += o.Total
+		}
+		if earned != [2]int64{2000, 1000} {
+			t.Errorf("at %v the quarter-hour of its move earns %v", next.now, earned)
+		}
+	}
 }
 
 func (r *rig) logOf(since, length time.Duration, edges ...unit.UTC) (log Log) {

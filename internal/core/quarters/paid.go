@@ -21,6 +21,8 @@ type paid struct {
 	// So restored says that the next jump leaves a hole, which those may fill.
 	restored         bool
 	holeFrom, holeTo unit.UTC
+	// stays are those in other shards of which it may yet send tallies, oldest first.
+	stays []stay
 }
 
 // take returns how much of a time has not been counted, and counts it.
@@ -39,13 +41,19 @@ func (p *paid) take(from, to unit.UTC) (fresh time.Duration) {
 }
 
 func (p paid) append(b []byte) []byte {
-	return wire.Int(wire.Int(wire.Flags(wire.Int(b, p.until), p.restored), p.holeFrom), p.holeTo)
+	if b = wire.Int(wire.Int(wire.Flags(wire.Int(b, p.until), p.restored, p.stays != nil), p.holeFrom), p.holeTo); p.stays != nil {
+		b = wire.List(b, p.stays, appendStay)
+	}
+	return b
 }
 
 func readPaid(r *wire.Reader) (p paid) {
 	p.until = unit.UTC(r.Int())
-	r.Flags(&p.restored)
-	p.holeFrom, p.holeTo = unit.UTC(r.Int()), unit.UTC(r.Int())
+	var moved bool
+	r.Flags(&p.restored, &moved)
+	if p.holeFrom, p.holeTo = unit.UTC(r.Int()), unit.UTC(r.Int()); moved {
+		p.stays = wire.ReadList(r, readStay)
+	}
 	return p
 }
 
@@ -53,21 +61,6 @@ func readPaid(r *wire.Reader) (p paid) {
 func (b *Book) NoteEpoch() {
 	for i := range b.homes {
 		b.homes[i].paid.restored = true
-	}
-}
-
-// PaidUntil returns how far a home's tallies have counted, by the cluster's present time, or zero. That goes with it when it moves.
-func (b *Book) PaidUntil(position int) unit.UTC {
-	if position >= len(b.homes) || b.homes[position].paid.until == 0 {
-		return 0
-	}
-	return max(b.homes[position].paid.until-b.setbacks.total(), 1)
-}
-
-// Adopt takes another shard's PaidUntil.
-func (b *Book) Adopt(position int, paidUntil unit.UTC, log *logbook.Book) {
-	if paidUntil != 0 {
-		b.home(position, log).paid = paid{until: min(paidUntil, log.Now) + b.setbacks.total()}
 	}
 }
 

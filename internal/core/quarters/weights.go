@@ -52,8 +52,8 @@ type slot struct {
 }
 
 func (b *Book) weigh(from Home, t *checkin.Tally, log *logbook.Book) {
-	begin := b.setbacks.steady(t.From, log)
-	fresh := b.homes[from.Position].paid.take(begin, min(begin.Add(t.Length), b.setbacks.steady(log.Moment(), log).Add(early)))
+	begin, own := b.setbacks.steady(t.From, log), &b.homes[from.Position].paid
+	fresh := own.take(begin, min(begin.Add(t.Length), b.setbacks.steady(log.Moment(), log).Add(early)))
 	if fresh <= 0 || from.Benched {
 		return
 	}
@@ -62,7 +62,9 @@ func (b *Book) weigh(from Home, t *checkin.Tally, log *logbook.Book) {
 		return
 	}
 	quarter := checkin.Moment{Time: plan.QuarterOf(t.From.Time)}
-	if log.Has(t.From.Era) { // any other is dated by the wall clock
+	if shard := own.shardAt(begin.Add(t.Length / 2)); shard != 0 { // its ends are rounded to seconds
+		quarter.Era = elsewhere + checkin.Era(shard)
+	} else if log.Has(t.From.Era) { // any other is dated by the wall clock
 		quarter.Era = t.From.Era
 	}
 	i := slices.IndexFunc(b.slots, func(s slot) bool { return s.from == quarter })
@@ -127,7 +129,9 @@ func (b *Book) BeginWeights(q earnings.OffersQuery, log *logbook.Book, members *
 	r := &WeightsReader{earnings.NewOffersReader(q, log, members), timeline.Range{From: q.From, To: q.To}}
 	for _, s := range b.slots {
 		if q.Count == 0 {
-			r.AddRecent(s.from, endOf(s.from), offerOf(s.entries))
+			o := offerOf(s.entries)
+			o.EarnedIn = earnedIn(s.from.Era)
+			r.AddRecent(s.from, endOf(s.from), o)
 		}
 	}
 	return r
@@ -151,6 +155,7 @@ func (r *WeightsReader) Add(data []byte) error {
 		if o.Width == 0 {
 			o = offerOf(o.Figures)
 		}
+		o.EarnedIn = earnedIn(from.Era)
 		r.AddFiled(from, endOf(from), o)
 	}
 	return in.End()

@@ -5,6 +5,7 @@ import (
 
 	"prearm/internal/core/filing"
 	"prearm/internal/core/moves"
+	"prearm/internal/core/quarters"
 	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
@@ -129,8 +130,8 @@ type parcel struct {
 	held, sent plan.Plan
 	// epoch is the one in which it was packed, or zero if that was in the previous format.
 	epoch uint64
-	// paidUntil, unless zero, is how far its tallies of a continuous product have counted.
-	paidUntil unit.UTC
+	// tallied says how far its tallies of a continuous product have counted, and where the rest are to earn.
+	tallied quarters.Parcel
 }
 
 // pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
@@ -139,16 +140,13 @@ func (s *Shard) pack(position int) []byte {
 	m.Earliest, _ = m.Told(&s.log.Timeline)
 	c.filing.Shift(-s.ledger.Now.Slow, -s.log.Age)
 	p := parcel{member: m, contact: c, label: s.roster.Label(position), held: a.Held.Plan, sent: a.Sent.Plan, epoch: s.assignment.Epoch}
-	p.paidUntil = s.quarters.PaidUntil(position)
+	p.tallied = s.quarters.Pack(position, s.id)
 	return p.pack(s.Stubs())
 }
 
 func (p *parcel) pack(stubs *filing.StubStore) []byte {
 	b := appendContact(roster.AppendMember(nil, p.member), &p.contact, p.label, stubs)
-	if b = wire.Uint(checkin.AppendPlan(checkin.AppendPlan(b, p.held), p.sent), p.epoch); p.paidUntil != 0 {
-		b = wire.Uint(b, p.paidUntil)
-	}
-	return b
+	return p.tallied.Append(wire.Uint(checkin.AppendPlan(checkin.AppendPlan(b, p.held), p.sent), p.epoch))
 }
 
 func unpack(packed []byte) (parcel, error) {
@@ -158,9 +156,7 @@ func unpack(packed []byte) (parcel, error) {
 	if r.More() {
 		p.epoch = r.Uint()
 	}
-	if r.More() {
-		p.paidUntil = unit.UTC(r.UpTo(uint64(unit.LastUTC)))
-	}
+	p.tallied = quarters.ReadParcel(&r)
 	if p.member.Revoked != 0 || p.member.Rating <= 0 || p.member.Rating > checkin.MaxWatts {
 		r.Fail()
 	}
@@ -197,7 +193,7 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	s.setRemoved(i, c.about.removed)
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
-	s.quarters.Adopt(i, p.paidUntil, &s.log)
+	s.quarters.Adopt(i, p.tallied, &s.log)
 	s.ledger.SetFallback(i, unit.Watts(max(c.fallbacks.held, c.fallbacks.sent)))
 	s.stays.Arrive(m.ID, &c.travel, s.log.Index, at)
 }

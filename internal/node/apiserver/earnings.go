@@ -60,6 +60,8 @@ type payroll struct {
 	asked   []string
 	query   earnings.OffersQuery
 	offers  map[shard.ID]*earnings.Offers
+	// hosts are the shards that have offers which earn in others.
+	hosts []shard.ID
 }
 
 // payrollsOf returns that of the products for dips, and then any of a continuous product.
@@ -109,24 +111,68 @@ func (s *Server) askOffers(ctx context.Context, t *topology.Topology, p *payroll
 	for _, region := range regionsOf(t, p.query.Device) {
 		p.asked, shards = append(p.asked, region.Name), append(shards, region.Shards...)
 	}
+	if p.query.Continuous && p.query.Device != 0 { // homes that have left those regions took their last tallies with them
+		shards = append(shards, slices.Concat(each(shards, t.Routes.Partners)...)...)
+		slices.Sort(shards)
+		shards = slices.DeleteFunc(slices.Compact(shards), func(id shard.ID) bool { _, exists := t.RegionOf(id); return !exists })
+	}
 	p.regions = t.Regions
 	p.offers, err = askEach(ctx, shards, func(ctx context.Context, id shard.ID) (*earnings.Offers, error) {
 		offers, err := s.cfg.Shards.Offers(ctx, id, p.query)
 		return &offers, err
 	})
+	elsewhere := func(o earnings.Offer) bool { return o.EarnedIn != 0 }
+	p.hosts = slices.DeleteFunc(shards, func(id shard.ID) bool {
+		return err != nil || !slices.ContainsFunc(p.offers[id].Filed, elsewhere) && !slices.ContainsFunc(p.offers[id].Recent, elsewhere)
+	})
 	return err
 }
 
-// divide visits each region that was asked, with its shards.
-func (p *payroll) divide(zone *time.Location, visit func(*pay.Division, []shard.ID) error) error {
-	for i, takings := range p.Takings(zone, p.asked...) {
-		var offers []earnings.Offer
-		asked := slices.DeleteFunc(slices.Clone(p.regions[i].Shards), func(id shard.ID) bool { return p.offers[id] == nil })
-		for _, id := range asked {
-			offers = slices.Concat(offers, p.offers[id].Filed, p.offers[id].Recent)
+// A source is a shard that has offers of a region: one of its own, or one to which its homes have moved.
+type source struct {
+	id      shard.ID
+	region  []shard.ID
+	foreign bool
+	// filed and recent are those offers.
+	filed, recent []earnings.Offer
+}
+
+// pick returns those of the shard's offers that earn in the region.
+func (s *source) pick(all []earnings.Offer) (picked []earnings.Offer) {
+	for _, o := range all {
+		if slices.Contains(s.region, cmp.Or(o.EarnedIn, s.id)) {
+			picked = append(picked, o)
 		}
-		if len(asked) > 0 {
-			if err := visit(takings.Divide(offers), asked); err != nil {
+	}
+	return picked
+}
+
+// sourcesOf returns a region's, with its own shards last.
+func (p *payroll) sourcesOf(region []shard.ID) (all []source) {
+	others := slices.DeleteFunc(slices.Clone(p.hosts), func(id shard.ID) bool { return slices.Contains(region, id) })
+	for i, id := range append(others, region...) {
+		if offers, s := p.offers[id], (source{id: id, region: region, foreign: i < len(others)}); offers != nil {
+			if s.filed, s.recent = s.pick(offers.Filed), s.pick(offers.Recent); !s.foreign || len(s.filed)+len(s.recent) > 0 {
+				all = append(all, s)
+			}
+		}
+	}
+	return all
+}
+
+// divide visits each region that was asked, with its sources.
+func (p *payroll) divide(zone *time.Location, visit func(*pay.Division, []source) error) error {
+	for i, takings := range p.Takings(zone, p.asked...) {
+		if !slices.Contains(p.asked, p.regions[i].Name) {
+			continue
+		}
+		var offers []earnings.Offer
+		sources := p.sourcesOf(p.regions[i].Shards)
+		for _, s := range sources {
+			offers = slices.Concat(offers, s.filed, s.recent)
+		}
+		if len(sources) > 0 {
+			if err := visit(takings.Divide(offers), sources); err != nil {
 				return err
 			}
 		}
@@ -154,12 +200,16 @@ func (s *Server) earningsOf(ctx context.Context, month MonthPath, device checkin
 	var own []pay.Earning
 	answer := api.Earnings{Device: device, From: payrolls[0].From, To: payrolls[0].To, TimeZone: s.marketZone().String()}
 	for _, p := range payrolls {
-		err = cmp.Or(err, p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
+		err = cmp.Or(err, p.divide(s.marketZone(), func(d *pay.Division, sources []source) error {
 			answer.Undivided = answer.Undivided || d.Undivided()
-			for _, id := range shards {
-				offers := p.offers[id]
-				d.Homes(slices.Concat(offers.Filed, offers.Recent), len(offers.Homes), func(_ int, earned []pay.Earning) { own = append(own, earned...) })
+			var here []pay.Earning
+			for _, from := range sources {
+				d.Homes(slices.Concat(from.filed, from.recent), len(p.offers[from.id].Homes), func(_ int, earned []pay.Earning) { here = append(here, earned...) })
 			}
+			if len(sources) > 0 && sources[0].foreign {
+				here = pay.Merged(here)
+			}
+			own = append(own, here...)
 			return nil
 		}))
 	}
@@ -181,45 +231,76 @@ func (s *Server) writePayrolls(ctx context.Context, payrolls []*payroll, w io.Wr
 	out := earningsFile{bufio.NewWriterSize(w, 64<<10), make(map[*pay.Line][2][]byte)}
 	_, _ = out.WriteString("payee,device,name,region,day,product,currency,amount,offered_wh,caveat,payable_wh,revenue,homes\n") // the writer keeps its first error
 	for _, p := range payrolls {
-		err := p.divide(s.marketZone(), func(d *pay.Division, shards []shard.ID) error {
-			for _, id := range shards {
-				if err := s.writeEarnings(ctx, p, id, d, out); err != nil {
-					return err
-				}
-			}
-			d.Rest(out.rest)
-			return nil
-		})
-		if err != nil {
+		if err := p.divide(s.marketZone(), func(d *pay.Division, sources []source) error { return s.writeRegion(ctx, p, d, sources, out) }); err != nil {
 			return err
 		}
 	}
 	return out.Flush()
 }
 
+// An earner is a home with its part of a region's lines.
+type earner struct {
+	id       checkin.DeviceID
+	name     string
+	earnings []pay.Earning
+}
+
+// writeRegion writes a region's rows. Homes that sent their last tallies elsewhere come last, with one row for each line like the rest.
+func (s *Server) writeRegion(ctx context.Context, p *payroll, d *pay.Division, sources []source, out earningsFile) error {
+	var leavers []earner // in order of id
+	find := func(id checkin.DeviceID) (int, bool) {
+		return slices.BinarySearchFunc(leavers, id, func(e earner, id checkin.DeviceID) int { return cmp.Compare(e.id, id) })
+	}
+	for _, from := range sources {
+		var more []earner
+		err := s.pageEarners(ctx, p, &from, d, out.Flush, func(e earner) {
+			switch i, left := find(e.id); {
+			case left:
+				leavers[i].earnings = pay.Merged(append(leavers[i].earnings, e.earnings...))
+			case from.foreign:
+				more = append(more, earner{e.id, e.name, slices.Clone(e.earnings)})
+			default:
+				out.rows(e)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		leavers = append(leavers, more...)
+		slices.SortFunc(leavers, func(a, b earner) int { return cmp.Compare(a.id, b.id) })
+	}
+	for _, e := range leavers {
+		out.rows(e)
+	}
+	d.Rest(out.rest)
+	return nil
+}
+
 // pageFigures bounds how many figures of offers one answer has.
 const pageFigures = 4 << 20
 
-// writeEarnings writes the rows of a shard's homes. Every page is of the offers that the payroll has, however long this takes.
-func (s *Server) writeEarnings(ctx context.Context, p *payroll, id shard.ID, d *pay.Division, out earningsFile) error {
-	first, q := p.offers[id], p.query
+// pageEarners visits a source's homes, and flushes after each page. Every page is of the offers that the payroll has, however long this takes.
+func (s *Server) pageEarners(ctx context.Context, p *payroll, from *source, d *pay.Division, flush func() error, visit func(earner)) error {
+	first, q := p.offers[from.id], p.query
 	q.Through, q.Count = first.Through, max(1, pageFigures/max(len(first.Filed), 8*len(d.Lines), 1))
+	if from.foreign { // only the time of the moves need be read
+		q.From, q.To = q.To, q.From
+		for _, o := range slices.Concat(from.filed, from.recent) {
+			q.From, q.To = max(min(q.From, o.From), p.query.From), min(max(q.To, o.To), p.query.To)
+		}
+	}
 	for ; q.First < first.Enrolled; q.First += q.Count {
 		brief, cancel := context.WithTimeout(ctx, defaultTimeout)
-		page, err := s.cfg.Shards.Offers(brief, id, q)
+		page, err := s.cfg.Shards.Offers(brief, from.id, q)
 		if cancel(); err != nil {
 			return err
 		}
-		for _, o := range first.Recent {
-			page.Filed = append(page.Filed, o.Page(q.First, q.Count))
+		offers := from.pick(page.Filed)
+		for _, o := range from.recent {
+			offers = append(offers, o.Page(q.First, q.Count))
 		}
-		d.Homes(page.Filed, len(page.Homes), func(place int, earnings []pay.Earning) {
-			home := csvCells("home", page.Homes[place].String(), page.Names[place])
-			for _, e := range earnings {
-				out.row(home, e)
-			}
-		})
-		if err := out.Flush(); err != nil {
+		d.Homes(offers, len(page.Homes), func(place int, earnings []pay.Earning) { visit(earner{page.Homes[place], page.Names[place], earnings}) })
+		if err := flush(); err != nil {
 			return err
 		}
 	}
@@ -230,6 +311,13 @@ func (s *Server) writeEarnings(ctx context.Context, p *payroll, id shard.ID, d *
 type earningsFile struct {
 	*bufio.Writer
 	lines map[*pay.Line][2][]byte
+}
+
+func (f earningsFile) rows(home earner) {
+	payee := csvCells("home", home.id.String(), home.name)
+	for _, e := range home.earnings {
+		f.row(payee, e)
+	}
 }
 
 func (f earningsFile) row(payee []byte, e pay.Earning) {

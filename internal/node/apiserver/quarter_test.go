@@ -165,6 +165,43 @@ func TestAContinuousProductIsLoggedScoredRecordedAndPaid(t *testing.T) {
 	}, inGroups)
 }
 
+// The mover sends one tally before it goes, and the other two regions later. Only the coast has sold anything.
+func TestAMoversTalliesEarnInTheRegionWhereItHeldItsShare(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.regulators("coast", 3)
+		quarter := w.sellFCRN(2 * time.Minute)
+		w.addRegion("hill", 0)
+		w.regulate(homes, quarter.Add(3*time.Minute+20*time.Second))
+		first, second := quarter.Add(time.Minute), quarter.Add(2*time.Minute)
+		unsent := [...]checkin.Tally{homes[0].tally(second, time.Minute, 600, 0), homes[1].tally(first, 2*time.Minute, 300, 0)}
+		w.speak(homes[0], homes[0].tally(first, time.Minute, 600, 0))
+		w.speak(homes[2], homes[2].tally(first, 2*time.Minute, 500, 0))
+		w.move(homes[0].home, "hill")
+		w.move(homes[0].home, "north")
+		w.move(homes[1].home, "north")
+		w.speak(homes[0], unsent[0])
+		w.speak(homes[1], unsent[1])
+
+		day := " coast " + quarter.UTC().Format(time.DateOnly) + " EUR"
+		for _, wait := range []time.Duration{time.Until(quarter.Add(quarters.Awaited + time.Second)), 10 * time.Minute} { // in the state, and in the archive
+			time.Sleep(wait)
+			revenue := must(w.Month(w.ctx, thisMonth())).Revenue
+			whole := cents(revenue[slices.IndexFunc(revenue, func(r api.Revenue) bool { return r.Product == "nordic-fcr-n" })].Homes)
+			got := w.earned(thisMonth(), []*home{homes[0].home, homes[1].home, homes[2].home})
+			for i, percent := range []int64{60, 15, 25} {
+				if off := 100*got[homes[i].Name+day] - percent*whole; whole < 1000 || off < -100 || off > 100 || len(got) != 3 {
+					w.Fatalf("the homes earned %v of %d", got, whole)
+				}
+			}
+			file := must(io.ReadAll(must(w.AllEarnings(w.ctx, thisMonth()))))
+			if days := must(w.Earnings(w.ctx, homes[0].ID, thisMonth())).Days; len(days) != 1 || bytes.Count(file, []byte(",coast-0,")) != 1 {
+				w.Errorf("the mover's day is not one row: it is told %+v, and the file is\n%s", days, file)
+			}
+		}
+	}, inGroups)
+}
+
 func TestAFleetThatStraysRaisesAnAlarmAndItsTalliesOutlastAMoveAndARestoreUntilTheyAreExported(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	inWorld(t, 5, func(w *world) {
