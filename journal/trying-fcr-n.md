@@ -57,9 +57,21 @@ The same commands were played once with `continental-fcr`, and the battery gave 
 
 ## What is left
 
-- **Neither cluster knows of the other's sales.** Nothing refuses FCR-N that leaves too little for FCR-D down. The guide says so.
-- **After the restore, a region kept 39 kW for 31 s after its sale had fallen to 30,** until the fleet had relearned its plans. By the code, plans would also have come down within a lease. That was not seen.
-- A tally that a home sends after a move earns in its new region, although its record is in the old one.
+**Neither cluster knows of the other's bookings.** That is [a limit](../docs/limits.md#when-the-contract-changes). The trial left three faults as known issues, and a small test of each then showed more than the trial had.
+
+| fault | what the test showed | cure | test |
+|---|---|---|---|
+| **A mover's last tallies earned in its new region** | That region may have sold nothing. Homes that were due 60, 15 and 25% got 55, 0 and 45% | A parcel names the shards that its home has been in since its last tally. Each weight is filed with the shard that it was earned in, and divides that region's money | `TestAMoversTalliesEarnInTheRegionWhereItHeldItsShare` |
+| **After the restore, a region kept 39 kW for 31 s after its sale had fallen to 30** | While plans were relearnt no share fell at all, until half of its lease had gone. That is inside the lease that promise 5 allows, but a change should take one check-in. A theft did the same | While they hold too much, all come down to their parts. None rises, as before | `TestAFallingSaleTakesOneCheckInAfterARestoreOrATheftToo` |
+| **FCR-N left too little for FCR-D down** | We expected a held share to be safe. But one of 3,000 W fell to 816 W. A battery that lends both ways offers each side five sixths of its free power, and FCR-N grew into the last sixth. That cut the offer, which freed more, and so on. A share upwards had the same rule. Nothing was ever promised twice, so the drawn test passed | FCR-N grows only into what leaves the held share on offer | `TestTheLineTakesNothingFromAShareDownwardsAndIsKeptOutOfThatOffer` |
+
+For movers, three other ways were reasoned about, and not built:
+
+- **Holding up the move until the tallies are in.** That does nothing for a home that is moved while it is off line.
+- **Going by a tally's era.** An era's id is a hash of its leader's clock, which two shards can share, and a restore forgets some.
+- **Working it out from the stays, when pay is asked for.** A quarter-hour's weights are already added up by then, so that of the move could not be divided.
+
+A mover's late tallies are still dated by the wall clock, and rounded to a cent apart from its others. Of a home that is moved over eight times with no tally in between, only the first seven stays and the last are kept.
 
 ## Not tried
 
