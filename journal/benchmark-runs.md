@@ -6,6 +6,51 @@
 The *wait* runs from the end of an event until a device knows that its report is saved and its fresh plan recorded. Waits are p99, in seconds.
 The *ideal* is the same wait against nodes that answer every packet at once and store nothing. Misses are in bold.
 
+## Every row at one commit
+
+The new build is c65263b0, and the old is the release 631aee1e. Every run kept every promise.
+
+**`busy` on separate machines,** in this order. No lease lapsed, no record was missing, and every home finished. The last column is what other tenants took from each node during the storms.
+
+| build | the seven waits | mean | to "saved" | packets from a home | taken, % |
+|---|---|---|---|---|---|
+| old, while we copied 300 MB to each machine | 6.2, 5.9, 6.1, 5.9, 6.3, 8.3, 7.0 | 6.5 | 5.0 to 7.1 | 2.7 to 3.0 | 17, 6, 9, 10, 9, 6, 6 |
+| new | 6.1, 6.7, 5.6, 5.3, 5.4, 6.1, 5.8 | 5.9 | 4.5 to 6.2 | 2.5 to 2.8 | 9, 3, 6, 6, 7, 8, 7 |
+| old | 6.0, 5.8, 6.0, 6.6, 6.8, 6.0, 6.2 | 6.2 | 4.9 to 5.8 | 2.7 to 2.8 | 3, 13, 6, 7, 8, 5, 7 |
+| new | 6.5, 6.1, 5.5, 6.0, 5.6, 5.3, 8.9 | 6.3 | 4.5 to 7.4 | 2.5 to 2.9 | 23, 8, 4, 23, 14, 6, 6 |
+| old | 6.0, 6.9, 6.1, 6.4, 8.7, 6.3, 7.5 | 6.8 | 5.4 to 6.7 | 2.8 to 3.0 | 4, 10, 11, 8, 25, 3, 5 |
+| new | 6.1, 5.4, 5.9, 5.7, 5.9, 5.3, 5.9 | 5.7 | 4.6 to 5.5 | 2.5 to 2.8 | 10, 7, 6, 12, 5, 4, 10 |
+| old | 6.6, 6.1, 7.0, 11.4, 6.4, 6.7, 6.4 | 7.2 | 5.4 to 10.2 | 2.7 to 3.1 | 19, 9, 23, 10, 3, 8, 4 |
+| new, with a site lost from the third storm to the fifth | 7.5, 6.9, 8.2, 8.7, 8.6, 8.0, 6.8 | 7.8 | 5.7 to 7.6 | 2.5 to 3.1 | 2, 8, 20, 26, 7, 5, 3 |
+| new, on 14 other machines | 5.4, 4.2, 4.7, 4.3, 4.2, 4.7, 4.6 | 4.6 | 3.4 to 4.3 | 3.8, then 2.5 to 2.7 | 10, 5, 47, 4, 9, 3, 20, 9, 13, 11, 7, 5, 4, 36 |
+| new, on 28 | 5.0, 3.7, 3.4, 3.5, 3.4, 3.4, 3.6 | 3.7 | 2.6 to 3.8 | 6.4, then 2.9 to 3.3 | 2 to 29; the median 11 |
+
+The copying spoilt the first run, so the benchmarks leave it out, and we made one more. The need is 4.4 packets for each home, over the sum of the nodes' best seconds: 3.1 s on seven nodes, 2.0 on 14 and 1.1 on 28.
+The gain in packets comes from the second storm on, since a storm paces the next. The first still goes by calm's forecast, and the more nodes there are, the more copies it has.
+
+**`large-site-loss`** took 18.7 s, and 30.6 with a site lost, where 50b16309 took 18.3 and 42.8. 24 homes had not finished the second storm after 65 s. Tenants took 4, 1, 6, 4, 17, 15, 3, 12, 1, 33, 13, 9, 11, 9 and 25% from the nodes.
+No lease lapsed, and the record that was too high in the earlier run did not recur.
+
+**`thousand`** ran on 491 hosts, since a thousand would have cost more machine time than was left. Its storms took 8.7, 13.4 and 9.6 s, where 81f9f3e4 took 14.4, 13.7 and 12.6. A home sent 7.8, 4.9 and 3.0 packets, against 13.5, 12.4 and 11.2.
+This time the node was frozen and then killed, with no cut of its power, and the MTU was 1500. Tenants took 7, 1, 11, 20 and 31% from the nodes. The ideal was not run again.
+
+**On one machine,** in turn. The last column is the core-seconds that tenants took in the new build's runs. In the old build's they took under 5.
+
+| | old | new | taken |
+|---|---|---|---|
+| `storm-kill` | 0.85, 0.86, 0.84 | **0.95, 0.93, 0.94** | 2, 4, 2 |
+| its nodes' CPU for a home in the first 5 s, µs | 61, 61, 55 | 64, 65, 66 | |
+| `storm-field` | 3.16, 3.20, 3.29 | **3.41, 4.33, 3.41** | 0, 39, 0 |
+| its median wait | 1.55, 1.61, 1.73 | 1.76, 2.86, 1.86 | |
+| `busy-dead-node`, the best and worst storm | | 8.4 to 8.8, 8.4 to 8.7, 8.4 to 8.7 | 3, 415, 7, with the next |
+| `busy-slow-node` | | 8.6 to 9.5, 8.4 to 9.0, 8.4 to 9.1 | |
+
+**Both small storms are slower than in the last release,** by 11% and 7% in the median, and beyond its range. The median home is later too, so we suspect the reports' short spread, but did not test that. In the second `storm-field` three homes had not finished.
+In the first `busy-slow-node`, with the seed 249819, a region's deliverable power fell under 97%. Its history was not kept. We played that seed three more times, on machines of 8 cores. Each time the region r070, of 220 homes, stayed at 86 to 88%, and the fleet was short by 0.01 to 0.03 MW before the node slowed.
+So we suspect that seed's homes, and not the slow node, but did not play it with a sound one. Those crowded runs took 8.7 to 14.9 s.
+
+The rows that these replace were from several commits. So are those for an operator's jobs, which stay: enrolling and restarting are from 32c9bbfb, and the rest from b4318f4e.
+
 ## 9e5abcd4 against the first release
 
 They ran in turn, three times each, by the commands in the next section. Each used its own simulator. Every run that ended kept every promise, and its waits count.

@@ -1,6 +1,6 @@
 # Six million homes, on 15 nodes
 
-**Today** they re-arm in 18 s, where the ideal takes 12.7. With a site lost they take 43 s. Both miss their targets. The nodes' links are the limit, and not their cores. The pacing has [changed since](congestion.md), and this was not run again.
+**Today** they re-arm in 19 s, and with a site lost in 31: see [the latest run](benchmark-runs.md#every-row-at-one-commit). Both miss their targets. The nodes' links are the limit, and not their cores. This page has the runs before the pacing [changed](congestion.md).
 
 ## The question
 

@@ -1,7 +1,7 @@
 # A slow node is passed over
 
 **Today** a node's peers compare it with each other, by one rule for its link, its processor and its disk, and a majority decides. They then serve its homes, elect other leaders and ask it last for a voucher.
-The code is [`laggard`](../internal/cluster/laggard/laggard.go). That is [the second design](#judged-by-its-peers), and has not run on separate machines. In the first, which this page tells of first, each node judged itself.
+The code is [`laggard`](../internal/cluster/laggard/laggard.go). That is [the second design](#judged-by-its-peers). In a large fleet, a node [stays in use](#worse-than-none) while it has half of its processor. In the first, which this page tells of first, each node judged itself.
 
 ## The problem
 
@@ -187,4 +187,55 @@ The last row is the price. So small a fleet needs little of a processor, and the
 - The rule for a processor has [since changed](closed-loop.md#a-steady-verdict-on-a-processor).
 - A node that has lost under about a third of its processor is not doubted. Nor is one that is slow by its own work, as in a long settlement, unless its pings are late.
 - The naps have met only a process that is stopped and continued. A program that shares a core fairly lets a sleeper run first, so that node may be found only once it is busy.
-- None of this has run on separate machines, where the first storm took 18 s.
+- No machine has been slowed on purpose beside separate ones since the first design, whose first storm took 18 s.
+
+## Worse than none
+
+### The problem
+
+On separate machines `busy` took [12.3 to 13.3 s](where-the-time-goes.md#with-storms-that-pace-the-next), and 9.6 to 9.9 with no node ever passed over. So we had each node log its readings ten times a second, through three runs on new machines. The first passed nobody over.
+
+| what the readings showed | so |
+|---|---|
+| In a storm every sound node wakes late from 20 to 55% of its naps. Its tunnel counts as another program | A margin of 0.3 over the median is little more than the noise |
+| Tenants take most in calm. One node lost 30 to 90% there, and 10 to 45% in storms, in which it took in about three quarters of the others' packets | It was doubted in 447 of 753 ticks of storm, on a verdict from calm that ended only within 0.15 of the median |
+| One reading of 0.3 in calm made a node late, and it believed that for 3 s | Three storms of seven began with a node sending its homes away. Two of those nodes were sound by then |
+| No node was blamed for its link. The worst pings took about 0.35 s | We had expected that to be half of the fault. It was seen once, on the slower machines, after a verdict on the same node's processor |
+
+### Where a node stops being worth its keep
+
+These are the p99 waits in seconds of the short storms in virtual time, with one run each. Sound nodes take 2.8 and 2.7, and with one dead 3.2 and 3.0.
+
+| it keeps, from the peak | of its processor: never passed over | by the old rule | of its link: never passed over | by the old rule |
+|---|---|---|---|---|
+| 80% | 2.8, 2.8 | 2.9, 2.9 | 2.7, 2.7 | 2.8, 2.7 |
+| 70% | 2.9, 2.7 | 2.9, 2.8 | 2.9, 2.8 | 2.8, 2.8 |
+| 60% | 2.9, 2.8 | 2.9, 2.9 | 3.2, 3.0 | 2.9, 2.8 |
+| 50% | 3.2, 2.9 | 3.1, 2.8 | 3.8, 3.3 | 3.1, 3.1 |
+| 40% | 3.7, 3.6 | 2.9, 3.0 | 4.3, 3.9 | 3.2, 3.3 |
+
+For a processor the line is at about half. The rule for links is never much worse than keeping the node, so it stays.
+In the long storms, which fill every link, sound nodes take 7.3 to 7.5 s and a dead one 8.1 to 8.6. A processor at 65% took 8.1 to 10.2 if kept, and 8.5 to 9.6 by the old rule. **So there a mildly slow node costs what a dead one does, whichever is done.**
+
+### Options
+
+The second column replays the first run's readings through each rule. It counts the ticks of storm in which some node is passed over, once for each node, and how often that begins.
+
+| option | ticks; times | result |
+|---|---|---|
+| The old rule | 735; 18 | |
+| Under 45% of what the median keeps, for lateness too, and back at 65% | not comparable | **Failed.** In the model's swings a weak node was passed over 14 times, where 5 are allowed |
+| That, but late only in a storm | 254; 8 | As good as the next. But drawn schedules starve nodes of small fleets, where passing over costs nothing and a starved leader delays each commit. It would have changed those for no gain |
+| **Under half of what the median keeps, if storms need every node** | 271; 14 | Chosen. It changes one margin. Storms need every node if calm foretells that they keep the mean node busy for a second |
+| Give a slow node a smaller part | | Not built. It alone could help the long storms. But a home hears of its new gateway in one storm and uses it in the next, and what tenants take changes within 10 s |
+
+A needed node whose processor is 0.15 beyond the median is also no longer held for its link. That has only a unit test behind it.
+
+### What it gains
+
+- In the other two runs' readings, the ticks fell from 78 to none and from 104 to 57.
+- With two of seven machines at two thirds of their processors, the short storm takes 1.07 times a sound cluster's. The old rule named both, and broke the test's limit of 1.15.
+- In the long storms a processor at 50, 58, 65 and 80% took at worst 8.5, 8.3, 9.4 and 8.4 s. Ten drawn schedules with a slow processor or disk, and one with a slow link, stayed within 1.25 times a dead node. Nine schedules of other families kept their hashes, six of them with starved nodes.
+- **On the machines the gain is not shown.** The loss did not recur on these quicker ones: the mean wait was 6.9 s with nobody passed over, 6.1 by the old rule and 6.0 by the new, in one run each. Tenants took up to 25, 18 and 12% of a node. The new build is quicker than [the last release](benchmark-runs.md#every-row-at-one-commit), but so was the old rule here.
+
+On 14 and 28 nodes, some node was still late for a moment 10 and 33 times in a run. We did not log whether those clusters counted as needing every node.

@@ -1,6 +1,6 @@
 # A thousand machines
 
-**Today** `thousand` has kept every promise on 500 machines. No more were to be had. Its storms took four times the ideal's time.
+**Today** `thousand` has kept every promise on 500 machines. Its storms took four times the ideal's time in the run below, and two and a half to four times in [the latest](benchmark-runs.md#every-row-at-one-commit).
 
 ## The question
 

@@ -140,3 +140,5 @@ We first guessed that the new code cost more for each packet, since its nodes sp
 
 No model has a tunnel that shares the node's processor, so only the same 28 machines can say what a sound node's readings are in a storm. The questions: what does each node read, ten times a second, of sound and of slow peers? And does a rule that is fitted to those readings end the loss?
 After that, at one commit: `busy` against 631aee1e, with a site lost, on 14 and 28 nodes, and `large` and `thousand`, none of which fits on one machine.
+
+The wrong verdicts were on processors, and were mostly reached in calm: [the slow nodes' page](slow-nodes.md#worse-than-none) has the readings and the new rule. [The benchmarks' runs](benchmark-runs.md#every-row-at-one-commit) have the rest.
