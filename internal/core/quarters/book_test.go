@@ -31,7 +31,7 @@ const (
 
 // A rig is a shard that has only its books. Its nodes have one clock each, whose readings are the true time since noon.
 type rig struct {
-	*testing.T
+	testing.TB
 	book    Book
 	log     logbook.Book
 	ledger  ledger.Ledger
@@ -44,8 +44,8 @@ type rig struct {
 }
 
 // newRig returns one whose homes have spoken of the product a minute before noon.
-func newRig(t *testing.T, leader uint64, homes ...checkin.DeviceID) *rig {
-	r := &rig{T: t, now: -time.Minute, leader: leader, shares: make([]unit.Watts, len(homes))}
+func newRig(t testing.TB, leader uint64, homes ...checkin.DeviceID) *rig {
+	r := &rig{TB: t, now: -time.Minute, leader: leader, shares: make([]unit.Watts, len(homes))}
 	r.entry(time.Second)
 	for i, id := range homes {
 		r.members.Add(roster.Member{Applicant: roster.Applicant{ID: id, Name: fmt.Sprint("home-", int(id)), Rating: rating}})
