@@ -144,7 +144,7 @@ func (m *Manager) Step(now unit.Instant, in *Input) Order {
 		m.changedAt = now
 	}
 	line, _ := m.lineDrawn(in)
-	o.Following = m.line.trail.place(in.Read, in.Draw-m.offset).line != o.Line
+	o.Following = m.line.trail.place(in.Read, in.Draw-m.offset, m.line.delay).line != o.Line
 	for _, side := range sides {
 		m.lags[side].follow(now, side, in, line, &last, &o)
 		o.Following = o.Following || m.lags[side].open

@@ -28,6 +28,8 @@ type line struct {
 	spans [2]Bounds
 	since unit.Instant
 	trail trail
+	// delay is how old a command was when the battery was last seen to reach one.
+	delay time.Duration
 	// offset is the battery's, as it was when the line last asked for next to nothing. At any other time,
 	// a shortfall in following the line would pass for an offset.
 	offset unit.Watts

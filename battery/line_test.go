@@ -111,3 +111,35 @@ func TestASlowOrNoisyBatteryHasItsPowerSplitRightly(t *testing.T) {
 		}
 	}
 }
+
+// A response is on its way to the battery when its first share comes. Or the line gives way to the response by just so much
+// that a command has the draw of an earlier one, which the battery skipped. Both once cost the response its credit (promise 10).
+func TestAResponseIsCreditedWhenAShareBeginsOrEndsBesideIt(t *testing.T) {
+	type sale struct{ share, asked unit.Watts }
+	for name, c := range map[string]struct {
+		told  []sale     // for 200 ms each
+		skips unit.Watts // it never obeys a command with this response
+	}{
+		"a first share":   {told: []sale{{0, 0}, {0, 1200}, {1000, 1200}}, skips: -1},
+		"the same, twice": {told: []sale{{100, 0}, {100, 50}, {100, 50}, {100, 50}, {100, 50}, {900, 300}, {200, 300}, {200, 1000}}, skips: 300},
+	} {
+		var m battery.Manager
+		in := battery.Input{Wishes: true, Rating: rating, Frequency: plan.Nominal}
+		in.Room = battery.Room{{Watts: rating, Energy: capacity}, {Watts: rating, Energy: capacity}}
+		h := &in.Holdings[plan.Low]
+		*h = battery.Holding{Lent: rating, Event: fcrD(1200)[battery.Event], Continuous: battery.Symmetric{Product: plan.FCRN}}
+		orders, obeyed := make([]battery.Order, 5), battery.Order{}
+		for i := range 150 {
+			now := c.told[min(max(i-50, 0)/2, len(c.told)-1)]
+			h.Continuous.Watts, h.Continuous.Asked, h.Asked, h.Busy = now.share, now.share, now.asked, now.asked > 0
+			if o := orders[0]; o.Gives[plan.Low] != c.skips {
+				obeyed = o
+			}
+			in.Read, in.Draw = in.Read.Add(tick), obeyed.Draw
+			orders = append(orders[1:], m.Step(in.Read, &in))
+			if e := m.Equipment(plan.Low, rating, &in); e.Baseline-e.Draw != obeyed.Gives[plan.Low] && i > 50 {
+				t.Errorf("%s: at tick %d the response is credited with %d W, and gives %d W", name, i, e.Baseline-e.Draw, obeyed.Gives[plan.Low])
+			}
+		}
+	}
+}

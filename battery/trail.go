@@ -11,7 +11,8 @@ import (
 const mostCommands = 200
 
 // A trail has the commands that a battery may still be obeying, oldest first. One meter reads the line and an event's response
-// as one, so only the battery's place on its trail tells how much is whose (promise 10). It is empty while there is no line.
+// as one, so only the battery's place on its trail tells how much is whose (promise 10). It is kept for as long as the
+// battery may serve a continuous product, since a first share can come while other commands are on their way.
 type trail []command
 
 // A command is a draw, with its parts that follow the line and answer an event.
@@ -33,12 +34,14 @@ func (t *trail) add(c command) {
 }
 
 // pass drops the commands that a reading shows to be past, and those that the battery has had its time to leave.
-func (t *trail) pass(read unit.Instant, draw unit.Watts, within time.Duration) {
+// It reports whether the reading shows a new one, which can be no other.
+func (t *trail) pass(read unit.Instant, draw unit.Watts, within time.Duration) (moved bool) {
 	for len(*t) > 1 && read.Sub((*t)[1].at) >= within {
 		*t = slices.Delete(*t, 0, 1)
 	}
 	from, _ := t.between(read, draw)
 	*t = slices.Delete(*t, 0, from)
+	return from > 0 && !slices.ContainsFunc((*t)[1:], func(c command) bool { return c.draw == (*t)[0].draw })
 }
 
 // between returns the command that is nearest to a reading, and its neighbour if the reading is on the way between them, in their order.
@@ -61,13 +64,19 @@ func (t trail) between(read unit.Instant, draw unit.Watts) (from, to int) {
 }
 
 // place returns the command that a battery is obeying. That of one which ramps may be a blend of two.
-func (t trail) place(read unit.Instant, draw unit.Watts) command {
+// No reading can tell apart two of the same draw, so the later is taken once it is as old as the battery's delay.
+func (t trail) place(read unit.Instant, draw unit.Watts, delay time.Duration) command {
 	if len(t) == 0 {
 		return command{draw: draw}
 	}
 	from, to := t.between(read, draw)
 	a, b := t[from], t[to]
 	if a.draw == b.draw {
+		for _, c := range t[to:] {
+			if c.draw == a.draw && read.Sub(c.at) >= delay {
+				a = c
+			}
+		}
 		return a
 	}
 	blend := func(x, y unit.Watts) unit.Watts { return x + (y-x)*(draw-a.draw)/(b.draw-a.draw) }
@@ -83,8 +92,10 @@ func abs(w unit.Watts) unit.Watts { return max(w, -w) }
 // noteCommand puts a new order on the trail.
 func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
 	t := &m.line.trail
-	t.pass(in.Read, in.Draw-m.offset, max(followTime, in.continuous().Product.Terms().FullWithin))
-	if o.Line == 0 && in.continuous().Watts == 0 && !t.hasLine() {
+	if t.pass(in.Read, in.Draw-m.offset, max(followTime, in.continuous().Product.Terms().FullWithin)) {
+		m.line.delay = in.Read.Sub((*t)[0].at)
+	}
+	if o.Line == 0 && in.continuous().Product == 0 && !t.hasLine() {
 		*t = nil
 		return
 	}
@@ -99,10 +110,10 @@ func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
 // What the battery misses its command by is taken for an error of gain. So the line and the response share it by how far each has
 // moved since the offset was taken. The log also has what that offset hides.
 func (m *Manager) lineDrawn(in *Input) (beside, logged unit.Watts) {
-	if len(m.line.trail) == 0 {
+	if len(m.line.trail) == 0 || in.continuous().Watts == 0 && !m.line.trail.hasLine() {
 		return 0, 0
 	}
-	c := m.line.trail.place(in.Read, in.Draw-m.offset)
+	c := m.line.trail.place(in.Read, in.Draw-m.offset, m.line.delay)
 	missed, moved := in.Draw-m.offset-c.draw, abs(c.line-m.line.inOffset)
 	whole := max(moved+abs(c.event), 1)
 	return c.line + missed*moved/whole, c.line + missed - missed*abs(c.event)/whole + m.offset - m.line.offset
