@@ -257,11 +257,32 @@ Both checkers read the same new records, and share no code. [The checker's page]
 | 702 | 3.00, 2.60, 2.87, 2.79 | 2.93, 2.92, 3.08, 2.85 | −4% | 0.95, 0.89 |
 | 703 | 3.12, 3.06, 2.87, 2.85 | 2.92, 2.40, 2.46, 2.51 | **16%** | 0.90, 0.82 |
 
-That is **5%** in all, against a target of under a tenth, but the pairs differ by more than that. The first run with FCR-N broke a promise, as below, so by the checker's rule its waits do not count. The other two give 5% as well.
+That is **5%** in all, against a target of under a tenth, but the pairs differ by more than that. The first run with FCR-N [broke a promise](#one-record-in-two-million), so by the checker's rule its waits do not count. The other two give 5% as well.
 The scenario has only 20 of `busy`'s regions and four of its dips. With all 100, the simulator took minutes to fetch the books, a region at a time.
+
+[Later runs](timing-new-features.md#the-wait-with-fcr-n) took turns.
 
 **Open.**
 
 - **Only 14 of the week's 42 pieces have been played:** see [the real week](#the-real-week).
-- **One event's record in three runs of `busy-fcr-n` was 8% short**: 7,414 J of 8,047, where the checker allows 349. The runs had 1.8 million records. It was in the first dip, and its history was not kept, so the cause is unknown. The three runs without FCR-N had none.
+- A few responses are still [credited wrongly](#one-record-in-two-million).
 - The witness does not look for tallies on the disks. Only [one trial](trying-fcr-n.md) has used real processes, or sold FCR-D downwards beside FCR-N. The drawn upgrades are from this format to a made-up next one.
+
+## One record in two million
+
+One event's record in three runs of `busy-fcr-n` had 7,414 J of a true 8,047, where the checker allows 349. The runs had 1.8 million records. It was in the first dip, and its history was not kept.
+So we drew dips for one simulated battery, with a stand-in for its device (`TestNearlyEveryDrawnResponseIsCreditedRightlyBesideALine`). Its share changes every 3 s and its home's load every 10 s, which is far harsher than a fleet. That found two faults.
+
+- **The trail began with the first share.** So it lacked any command that was on its way just then, and the response's power was taken for the line's until the battery had caught up. The trail is now kept whenever a battery may serve a continuous product.
+- **Of two commands with the same draw, the earlier was taken for 3 s,** even if the battery had skipped it. That happens when the line falls by just what the response rises. Now the later is taken once it is as old as the battery's last delay. We first learnt that delay from the doubtful reading too, which made it too long.
+
+| of 100,000 drawn dips | outside the checker's allowance |
+|---|---|
+| before | 238 |
+| with the trail kept | 43 |
+| and with the delay | 27, by up to 164 J |
+
+Either could lose 633 J. The first fits best: homes were still getting their first shares in that dip, and 1,200 W for half a second is about that much. **That is an inference,** since the record cannot be played again.
+The remaining 27 were not traced one by one. Their seeds mostly failed before by the second fault, which no reading can wholly decide. With a noisy meter, commands of nearly the same draw are as hard to tell apart, and the test has no noise.
+
+It does not explain [the real week's two small failures](#the-real-week). Both were too much credit, and the test found that even with no continuous product, once in 30,000 dips: 4,126 J for 3,930. We did not trace it.
