@@ -154,3 +154,27 @@ func TestARegionThatLeavesRoomForItsLoadsIsWarnedOfAndSafeInACut(t *testing.T) {
 	o := play(t, s, crash, at(76*time.Second), warned)
 	o.demand(t, o.Kept(), "broken: %v", o.Broken())
 }
+
+// Promise 5, and V2230. Every lease ends in the cut, so the shard counts all its plans as responses. In truth only the last loads are off.
+func TestARegionLeavesRoomForLoadsThatADipInItsCutKeptOff(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	for name, cut := range map[string]string{
+		"late in the turn":  "at: 44s, for: 30s",
+		"early in the turn": "at: 20s, for: 57s",
+		"of most homes":     "at: 44s, for: 31s, share: 0.9",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := play(t, parsed(t, fmt.Sprintf(`
+name: dip-in-a-cut
+duration: 110s
+contract: {lease: 24s}
+regions: [{name: east, devices: 600, mw: 0.4}]
+frequency: {points: [[0s, 50], [0.5s, 50], [1s, 49.75], [6s, 49.75], [6.5s, 50], [44.2s, 50], [44.7s, 49.6], [46s, 49.6], [46.5s, 50]]}
+faults: [{do: cut_region, region: east, %s}]
+amendments: [{at: 19s, mw: {east: 0.2}, product: nordic-fcr-d-up}]`, cut)), crash)
+			o.demand(t, o.Kept(), "broken: %v", o.Broken())
+		})
+	}
+}
