@@ -24,10 +24,11 @@ type returning struct {
 }
 
 // noteReturning finds no room beside timed responses. They can outlast their peak, and a long dip could then find
-// them beside a whole share, whose responses nothing can cut.
+// them beside a whole share, whose responses nothing can cut. A silent shard gives up its peak: a dip that it
+// misses keeps the loads off for longer than that stands (promise 5).
 func (s *Shard) noteReturning() {
 	l, a, r := &s.ledger, &s.assignment, &s.returning
-	if r.gone = 0; l.Foreign() == 0 || s.log.Age >= r.until {
+	if r.gone = 0; l.Foreign() == 0 || s.log.Age >= r.until || s.silent() {
 		*r = returning{}
 	}
 	age := l.Now.Fast.Sub(s.calm.until)

@@ -178,3 +178,19 @@ amendments: [{at: 19s, mw: {east: 0.2}, product: nordic-fcr-d-up}]`, cut)), cras
 		})
 	}
 }
+
+// Promise 5, and V2230. The cut heals while the first dip's peak still stands, but two more dips have kept the loads off past it.
+func TestARegionIsNotRefilledIntoAPeakFromBeforeItsCut(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	o := play(t, parsed(t, `
+name: peak-from-before-a-cut
+duration: 110s
+contract: {lease: 24s}
+regions: [{name: east, devices: 600, mw: 0.4}]
+frequency: {points: [[0s, 50], [0.5s, 50], [1s, 49.75], [6s, 49.75], [6.5s, 50], [32.7s, 50], [33.2s, 49.6], [34.8s, 49.6], [35.3s, 50],
+  [55.1s, 50], [55.6s, 49.6], [57.3s, 49.6], [57.8s, 50]]}
+faults: [{at: 24.6s, do: cut_region, region: east, for: 33.3s}]
+amendments: [{at: 19s, mw: {east: 0.1}, product: nordic-fcr-d-up}]`), crash)
+	o.demand(t, o.Kept(), "broken: %v", o.Broken())
+}
