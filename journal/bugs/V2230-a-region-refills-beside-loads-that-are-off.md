@@ -1,19 +1,17 @@
-# V2230: a region refills beside loads that a dip in its cut has kept off
+# V2230: a region refilled beside loads that a dip in its cut had kept off
 
-Open. It breaks promise 5 by up to 2.6% of a region's share, in the plays below.
+Fixed. It broke promise 5 by up to 7.2 kW in the plays below. The same plays found [V2231](V2231-plans-outlast-the-first-peak-in-a-cut.md) and [V2232](V2232-a-way-back-lacks-energy-after-close-dips.md), which are open.
 
 - **Found by** a second reader, who played [the first peak's room](../tolerance.md#why-a-second-dip-forces-a-gap) against a cut and a short dip.
-- **Symptom.** A region turns to a smaller share for batteries alone while its loads come back. It is then cut off for longer than a lease, and a short dip keeps the last 15 kW of loads off for 45 s more.
-  About 1.5 s after the cut heals, its plans are whole again beside them. Under orders 1 to 3, 218.8 to 219.7 kW were then in force, where the limit is 217.4. With the cut from 43 to 75 s it was 222.5 kW.
-- **Cause.** Not traced. It is not the plans from before the cut: a cut of 60 s keeps the promise, and so does one of 20 s, or one that begins at 48 or 52 s. The plans that break it are granted after the cut, when the peak that the shard had noted has run out. We guess that it takes the silent loads for restored.
-- **Test.** None. This is the scenario, in virtual time.
-
-```yaml
-name: first-peak
-duration: 110s
-contract: {lease: 24s}
-regions: [{name: east, devices: 600, mw: 0.4}]
-frequency: {points: [[0s, 50], [0.5s, 50], [1s, 49.75], [6s, 49.75], [6.5s, 50], [44.2s, 50], [44.7s, 49.6], [46s, 49.6], [46.5s, 50]]}
-faults: [{at: 44s, do: cut_region, region: east, for: 30s}]
-amendments: [{at: 19s, mw: {east: 0.2}, product: nordic-fcr-d-up}]
-```
+- **Symptom.** A region turned to a smaller share for batteries alone while its loads came back. It was then cut off for longer than a lease, and a short dip kept the last 15 kW of loads off for 45 s more.
+  About 1.5 s after the cut healed, its plans were whole again beside them. Then 218.8 to 222.5 kW were in force, where the limit is 217.4.
+- **Cause.** A shard gives a new product room [up to the peak of its responses](../tolerance.md#responses-beside-a-new-product) in the last 4 to 8 s. Every home whose lease ends unheard counts as a response, so in the cut that peak rose from 87 to 241 kW, though nothing had been added.
+  The room took off the homes that were silent *now*, which cancelled the error only while the cut lasted. Once they were heard, 31 kW of room stood on responses that had never run.
+- **A second cause.** The longer peak of `shard/returning.go` stands until the loads must be back, and it stood through a cut. If the cut healed in its last seconds, rested batteries were planned into it, beside responses that unseen dips had prolonged.
+  With a share of 100 kW, 158.8 kW were in force where the limit was 151.6.
+- **Fix.** Beside an earlier product's curves, the short peak leaves out the silent homes and the false responses as it is noted. And a shard that falls silent gives up the longer peak. No format changes.
+- **Tests.** `virtual.TestARegionLeavesRoomForLoadsThatADipInItsCutKeptOff` has three cuts. Without the first fix it failed in 8 of 9 plays, under orders 1 to 3. `virtual.TestARegionIsNotRefilledIntoAPeakFromBeforeItsCut` is for the second.
+- **What each gains.** Of 16 cuts and dips that we chose by hand, 8 broke the promise before, and none with the first fix alone. Of 80 drawn ones, 2 still broke it then. The second fix mends one, and the other is V2231.
+- **Cost.** A region that is cut off just after such a turn may come back short by the loads that are still off, which is reported. We did not measure that. The hashes of 49 kept schedules, of eight families and most with a change of product, stayed the same under order 1.
+- **A wrong guess.** We thought that the shard took the silent loads for restored. It counted them all along.
+- **Not taken.** Leaving silent homes out of the peak in every shard would change what each cut stores, for no room that we know of.
