@@ -8,12 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
-
-	"prearm/internal/sys/known"
 )
 
 // An Edit replaces some code in one declaration. It still fits after the
@@ -40,31 +37,34 @@ func Plant(t *testing.T, edits ...Edit) Overlay {
 	return overlay
 }
 
-// RunTests runs the current package's tests that match a pattern, with the
-// overlay's bugs in place. It returns their output, and an error if any failed.
-func (o Overlay) RunTests(t *testing.T, pattern string) (string, error) {
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", string(o), "-vet=off", "-count=1", "-failfast", "-run", pattern, ".")
-	known.ExpectFailure(command)
-	output, err := command.CombinedOutput()
-	return string(output), err
-}
-
 func writeOverlay(dir string, edits []Edit) (Overlay, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
 	}
+	changed, err := edited(root, edits)
+	if err != nil {
+		return "", err
+	}
+	return changed.write(dir)
+}
+
+func edited(root string, edits []Edit) (sources, error) {
 	changed := sources{}
 	for _, edit := range edits {
 		if err := changed.apply(root, edit); err != nil {
-			return "", fmt.Errorf("%s: %w", edit.In, err)
+			return nil, fmt.Errorf("%s: %w", edit.In, err)
 		}
 	}
+	return changed, nil
+}
+
+func (s sources) write(dir string) (Overlay, error) {
 	replace, err := inherited()
 	if err != nil {
 		return "", err
 	}
-	for path, source := range changed {
+	for path, source := range s {
 		replace[path] = filepath.Join(dir, strconv.Itoa(len(replace))+".go")
 		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
 			return "", err
