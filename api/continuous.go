@@ -39,6 +39,8 @@ type ContinuousReserve struct {
 	Product plan.ContinuousProduct `json:"product,omitempty" doc:"The one that the envelope names, if any."`
 	Regions []ContinuousRegion     `json:"regions"`
 	Sales   []ContinuousSale       `json:"sales,omitzero" doc:"Those that have not ended. A Capacity leaves them out."`
+
+	Unconfirmed bool `json:"unconfirmed,omitempty" doc:"The fleet group's leader did not confirm the sales within a second, so they may have changed."`
 }
 
 // A ContinuousPlan is one device's part of that. Each figure is watts in each direction.

@@ -29,6 +29,8 @@ FCR-N's terms are from the Nordic operators' requirements. Continental FCR's dea
 Package [`room`](../internal/core/room) has three totals for each shard, which only rise, and one rule. A block, a split and a cut-off region only change what each shard should have.
 In 300 drawn runs of 2,000 steps, with messages lost, late and repeated, no shard had plans beyond what its lender counted, and nothing grew beyond a limit.
 
+The rule holds [for the whole fleet](bugs/C3400-fcr-n-was-armed-twice-between-groups.md), and a smaller sale is [proposed before it is recorded](bugs/D3800-a-smaller-sale-of-fcr-n-was-never-obeyed.md).
+
 A silent shard holds what it held. Letting room expire would free it with no witnesses, but then losing the fleet group would end all FCR-N, where losing a shard ends a part. So room is forfeited only on [the witnesses' proof](share-leases.md).
 
 **Should the rollout of event products follow? Not on this evidence.** The account is small here because a continuous plan ends with its lease, and there is one product. Events have responses that outlast leases, and turns between products.

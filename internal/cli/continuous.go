@@ -103,7 +103,7 @@ func (s session) judgeWhole(before api.Contract, dips []api.Result, continuous [
 	}
 	was := reserve.Sold{Dips: scheduleOf(before, 0), Continuous: salesOf(old.Sales)}
 	next := reserve.Sold{Dips: scheduleOf(status.Contract, 0), Continuous: salesOf(held.Sales)}
-	if why := cmp.Or(reserve.Overreach(next.Continuous, salesOf(continuous), held), reserve.Crowding(was, next, &c)); why != "" {
+	if why := cmp.Or(reserve.Overreach(was.Continuous, next.Continuous, held), reserve.Crowding(was, next, &c)); why != "" {
 		return fmt.Errorf("nothing was booked: %s. To sell that all the same, add --oversell", why)
 	}
 	return nil

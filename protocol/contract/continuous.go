@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -73,10 +74,8 @@ func (ss ContinuousSales) In(region string) ContinuousSales {
 
 // At returns a region's sale at t, or else the zero sale.
 func (ss ContinuousSales) At(region string, t unit.UTC) ContinuousSale {
-	for _, s := range ss.In(region) {
-		if s.From <= t && t < s.To {
-			return s
-		}
+	if rest := ss.from(region, t); len(rest) > 0 && rest[0].Region == region && rest[0].From <= t {
+		return rest[0]
 	}
 	return ContinuousSale{}
 }
@@ -94,6 +93,30 @@ func (s ContinuousSale) appendWithin(to ContinuousSales, p Period) ContinuousSal
 		return append(to, s)
 	}
 	return to
+}
+
+// Below returns the times in which the sales are less than some others, each with what is then sold, which may be nothing, and no price.
+func (ss ContinuousSales) Below(others ContinuousSales) (less ContinuousSales) {
+	for _, other := range others {
+		add := func(p Period, share unit.Watts) {
+			if share < other.Share {
+				less = ContinuousSale{Period: p, Region: other.Region, Product: other.Product, Share: share}.appendWithin(less, other.Period)
+			}
+		}
+		own, from := ss.from(other.Region, other.From), other.From
+		for ; len(own) > 0 && own[0].Region == other.Region && own[0].From < other.To; own = own[1:] {
+			add(Period{from, own[0].From}, 0)
+			add(own[0].Period, own[0].Share)
+			from = own[0].To
+		}
+		add(Period{from, other.To}, 0)
+	}
+	return less
+}
+
+// from returns the sales from a region's first that ends after t, with all those of the later regions.
+func (ss ContinuousSales) from(region string, t unit.UTC) ContinuousSales {
+	return ss[sort.Search(len(ss), func(i int) bool { return ss[i].Region > region || ss[i].Region == region && ss[i].To > t }):]
 }
 
 // Book lays checked results over the sales. Each replaces what its region had sold for its own time, and one of no watts only

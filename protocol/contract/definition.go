@@ -69,7 +69,7 @@ func (d Definition) convert() (Product, error) {
 	}
 	p := Product{
 		name: d.Name, Endurance: duration(d.Endurance), BatteriesOnly: d.BatteriesOnly,
-		fullWithin: cmp.Or(duration(d.FullWithin), leastFullWithin), returnPerMille: int(d.Return*10 + 1e-6),
+		fullWithin: cmp.Or(duration(d.FullWithin), leastFullWithin), returnPerMille: int(float64(d.Return*10) + 1e-6),
 		under: cmp.Or(d.Under, TolerancePercent), over: cmp.Or(d.Over, TolerancePercent),
 	}
 	if d.Full != 0 {
@@ -136,7 +136,7 @@ func (p Product) checkLimits(limitsReturn bool) error {
 }
 
 func duration(seconds float64) time.Duration {
-	return time.Duration(math.Ceil(seconds*1000-1e-6)) * time.Millisecond
+	return time.Duration(math.Ceil(float64(seconds*1000)-1e-6)) * time.Millisecond
 }
 
 // Definition returns what would define the product.

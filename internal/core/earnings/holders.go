@@ -50,10 +50,10 @@ func (rates Rates) worthOf(from, to unit.UTC) worth {
 	for _, r := range rates {
 		part := common(r) / float64(r.To-r.From)
 		inside += common(r) / float64(to-from)
-		sum.held += part * float64(r.Held)
-		sum.payable += part * float64(r.Payable)
+		sum.held += times(part, float64(r.Held))
+		sum.payable += times(part, float64(r.Payable))
 		if r.Undecided {
-			sum.undecided += part * float64(r.Held)
+			sum.undecided += times(part, float64(r.Held))
 		}
 		sum.estimated = sum.estimated || r.Estimated
 	}
@@ -61,7 +61,7 @@ func (rates Rates) worthOf(from, to unit.UTC) worth {
 		return worth{}
 	}
 	for _, r := range rates {
-		sum.swing += common(r) / float64(r.To-r.From) * math.Abs(float64(r.Payable)-float64(r.Held)*sum.payable/sum.held)
+		sum.swing += times(common(r)/float64(r.To-r.From), math.Abs(float64(r.Payable)-float64(r.Held)*sum.payable/sum.held))
 	}
 	return worth{inside, inside * sum.payable / sum.held, inside * sum.undecided / sum.held, sum.swing / sum.held, sum.estimated}
 }
@@ -150,10 +150,13 @@ func (h *HeldSum) add(ts tallies) {
 		}
 		for i, joules := range t.joules(len(h.worths)) {
 			sum, j := &h.worths[i], float64(joules)
-			*sum = worth{sum.held + j*w.held, sum.payable + j*w.payable, sum.undecided + j*w.undecided, sum.swing + j*w.swing, sum.estimated || w.estimated}
+			*sum = worth{sum.held + times(j, w.held), sum.payable + times(j, w.payable), sum.undecided + times(j, w.undecided), sum.swing + times(j, w.swing), sum.estimated || w.estimated}
 		}
 	}
 }
+
+// times rounds a product before it is added to anything. Some processors would not, and their nodes would pay other amounts.
+func times(a, b float64) float64 { return float64(a * b) }
 
 // Holders lists the homes that held anything in the sum, but for those that were never the fleet's.
 func (h *HeldSum) Holders(members *roster.Roster) (page Holders) {

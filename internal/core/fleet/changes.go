@@ -54,13 +54,16 @@ type Amend struct {
 
 // Propose has the shards hold a schedule that an [Amend] is to record.
 type Propose struct {
-	Schedule  contract.Schedule `json:"Propose"`
-	IfVersion uint64            `json:",omitempty"`
+	Schedule contract.Schedule `json:"Propose"`
+	// Continuous, unless nil, are the results that a [ContinuousBooking] is to record instead. Schedule is then that of IfVersion.
+	Continuous []contract.ContinuousSale `json:",omitempty"`
+	IfVersion  uint64                    `json:",omitempty"`
 }
 
-// Retract gives a schedule up, if it is still proposed.
+// Retract gives up what a [Propose] had, if that is still proposed.
 type Retract struct {
-	Schedule contract.Schedule `json:"Retract"`
+	Schedule   contract.Schedule         `json:"Retract"`
+	Continuous []contract.ContinuousSale `json:",omitempty"`
 }
 
 // NoBlock says that a cancellation found no block at IfVersion. It only overtakes a booking that is still on its way.

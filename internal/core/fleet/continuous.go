@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +16,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// This file books the sales of a continuous product, and lends shards the room for them. Package room has the rule.
+// This file lends shards the room for the sales of a continuous product. Package room has the rule.
 
 const (
 	// roomNotice is how long before a sale its homes keep power free for it. That takes two check-ins, and they lose it for dips meanwhile.
@@ -37,70 +35,40 @@ type Room struct {
 	Reach unit.Watts `json:",omitempty"`
 }
 
-// A ContinuousBooking is an auction's results for a continuous product.
-type ContinuousBooking struct{ Results []contract.ContinuousSale }
-
 // A Lending moves room by what the shards have lately said, in one epoch. One that it leaves out is silent.
 type Lending struct {
 	Epoch uint64
 	Heard map[shard.ID]*continuous.Summary
 }
 
-// BookContinuous returns the sales as some results would leave them.
-func (c *Config) BookContinuous(results []contract.ContinuousSale, now unit.UTC) (contract.ContinuousSales, error) {
-	regions, envelope := c.Regions(), c.Widest()
-	for i, r := range results {
-		if err := r.Check(regions, envelope); err != nil {
-			return nil, fmt.Errorf("result %d: %w", i+1, err)
-		}
-	}
-	if len(results) == 0 {
-		return nil, errors.New("there are no results: give at least one")
-	}
-	return c.Continuous.Book(results, now)
-}
-
-func (s *State) bookContinuous(x *ContinuousBooking) (string, *Refusal) {
-	booked, err := s.Config.BookContinuous(x.Results, s.Time)
-	if err != nil {
-		return "", refuse(Invalid, "nothing was booked: %v", err)
-	}
-	s.Config = s.Config.next()
-	s.keepContinuous(booked)
-	span, sold := x.Results[0].Period, 0.0
-	for _, r := range x.Results {
-		span.From, span.To = min(span.From, r.From), max(span.To, r.To)
-		sold += r.Share.MW() * max(r.To.Sub(max(r.From, s.Time)), 0).Hours()
-	}
-	return fmt.Sprintf("booked %d results for %v, from %v to %v, of %.3f MW hours", len(x.Results), x.Results[0].Product, span.From, span.To, sold), nil
-}
-
-// keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.
-func (s *State) keepContinuous(sales contract.ContinuousSales) {
-	var ended contract.ContinuousSales
-	s.Config.Continuous = nil
-	for _, sale := range sales {
-		if sale.To <= s.Time {
-			ended = append(ended, sale)
-		} else {
-			s.Config.Continuous = append(s.Config.Continuous, sale)
-		}
-	}
-	s.fileContinuous(ended)
-}
-
 // sellsContinuous reports whether a region has a sale that has not ended, or homes that may still hold plans for one.
 func (c *Config) sellsContinuous(r topology.Region, now unit.UTC) bool {
-	return slices.ContainsFunc(c.Continuous.In(r.Name), func(s contract.ContinuousSale) bool { return s.To > now }) ||
-		slices.ContainsFunc(r.Shards, func(id shard.ID) bool { return c.Rooms[id].Account.Held() > 0 })
+	return slices.ContainsFunc(c.Continuous.In(r.Name), func(s contract.ContinuousSale) bool { return s.To > now }) || c.heldIn(r) > 0
 }
 
-// continuousDue returns what a region owes of the continuous product. While the clocks disagree it is no more than either says (promise 5).
+// continuousDue returns what a region is to hold of the continuous product. It is no more than a proposal allows, nor than
+// either clock says while they disagree (promise 5).
 func (c *Config) continuousDue(region string, now Now) unit.Watts {
 	if slices.Contains(c.Schedule.StoodDown, region) {
 		return 0
 	}
-	return min(c.Continuous.At(region, now.Cluster).Share, c.Continuous.At(region, now.Cluster+now.lead()).Share)
+	at := func(t unit.UTC) unit.Watts {
+		if c.Proposal != nil {
+			if lowered := c.Proposal.Lowered.At(region, t); lowered.To != 0 {
+				return lowered.Share
+			}
+		}
+		return c.Continuous.At(region, t).Share
+	}
+	return min(at(now.Cluster), at(now.Cluster+now.lead()))
+}
+
+// coverOf returns the percentage of its sale that a region may take on for others, within any proposal.
+func (c *Config) coverOf(region string) int {
+	if c.Proposal != nil {
+		return min(c.Schedule.Standing.Cover(region), c.Proposal.Schedule.Standing.Cover(region))
+	}
+	return c.Schedule.Standing.Cover(region)
 }
 
 // NextLending returns the command that the shards' latest summaries call for, or nil. lately has none that is stale.
@@ -137,23 +105,22 @@ func (c *Config) roomsAfter(x *Lending, now Now) map[shard.ID]Room {
 			lapsed[m.Lapses[i]] = true
 		}
 	}
-	for _, regions := range c.coverGroups() {
-		for _, region := range regions {
-			for _, id := range region.Shards {
-				r := c.Rooms[id]
-				if m := x.Heard[id]; m != nil {
-					r.hear(m, c.Epoch, len(region.Shards) > 1)
-				} else if r.Epoch == c.Epoch && lapsed[continuous.Lapse{Shard: id, Epoch: r.Epoch, Series: r.Series}] {
-					r.Account.Forfeit()
-				}
-				rooms[id] = r
+	groups := c.coverGroups()
+	for _, region := range slices.Concat(groups...) {
+		for _, id := range region.Shards {
+			r := c.Rooms[id]
+			if m := x.Heard[id]; m != nil {
+				r.hear(m, c.Epoch, len(region.Shards) > 1)
+			} else if r.Epoch == c.Epoch && lapsed[continuous.Lapse{Shard: id, Epoch: r.Epoch, Series: r.Series}] {
+				r.Account.Forfeit()
 			}
-		}
-		for id, account := range c.move(regions, rooms, x.Heard, now) {
-			r := rooms[id]
-			r.Account = account
 			rooms[id] = r
 		}
+	}
+	for id, account := range c.move(groups, rooms, x.Heard, now) {
+		r := rooms[id]
+		r.Account = account
+		rooms[id] = r
 	}
 	return rooms
 }
@@ -170,36 +137,51 @@ func (r *Room) hear(m *continuous.Summary, epoch uint64, hasSiblings bool) {
 	}
 }
 
-// coverGroups returns the regions, by the group within which they cover for each other.
-func (c *Config) coverGroups() map[string][]topology.Region {
-	groups := make(map[string][]topology.Region)
+// coverGroups returns the regions, by the group within which they cover for each other. Every replica has them in the same order.
+func (c *Config) coverGroups() (groups [][]topology.Region) {
+	places := make(map[string]int)
 	for _, r := range c.Topology.Regions {
-		if !r.Retired {
-			name := c.Schedule.Standing.Groups[r.Name]
-			groups[name] = append(groups[name], r)
+		if r.Retired {
+			continue
 		}
+		name := c.Schedule.Standing.Groups[r.Name]
+		if _, known := places[name]; !known {
+			places[name], groups = len(groups), append(groups, nil)
+		}
+		groups[places[name]] = append(groups[places[name]], r)
 	}
 	return groups
 }
 
-// move returns the accounts of one group's shards, once room has moved among them.
-func (c *Config) move(regions []topology.Region, rooms map[shard.ID]Room, heard map[shard.ID]*continuous.Summary, now Now) map[shard.ID]room.Account {
-	group := make([]room.Region, len(regions))
-	for i, r := range regions {
-		group[i] = room.Region{Sold: c.continuousDue(r.Name, now), Cover: c.Schedule.Standing.Cover(r.Name)}
-		for _, id := range r.Shards {
-			h := room.Holder{Account: rooms[id].Account, Silent: true}
-			if m := heard[id]; m != nil && !m.Learning {
-				h.Can, h.Silent = min(m.Can, contract.MaxShare), false
+// groupOf returns the regions that may cover for a region, with that one.
+func (c *Config) groupOf(region string) []topology.Region {
+	groups := c.Schedule.Standing.Groups
+	return slices.DeleteFunc(slices.Clone(c.Topology.Regions), func(r topology.Region) bool { return r.Retired || groups[r.Name] != groups[region] })
+}
+
+// move returns the accounts of some groups' shards, once room has moved among them.
+func (c *Config) move(groups [][]topology.Region, rooms map[shard.ID]Room, heard map[shard.ID]*continuous.Summary, now Now) map[shard.ID]room.Account {
+	all := make([][]room.Region, len(groups))
+	for g, regions := range groups {
+		for _, r := range regions {
+			region := room.Region{Sold: c.continuousDue(r.Name, now), Cover: c.coverOf(r.Name)}
+			for _, id := range r.Shards {
+				h := room.Holder{Account: rooms[id].Account, Had: c.Rooms[id].Account.Held(), Silent: true}
+				if m := heard[id]; m != nil && !m.Learning {
+					h.Can, h.Silent = min(m.Can, contract.MaxShare), false
+				}
+				region.Holders = append(region.Holders, h)
 			}
-			group[i].Holders = append(group[i].Holders, h)
+			all[g] = append(all[g], region)
 		}
 	}
-	room.Move(group)
+	room.Move(all...)
 	accounts := make(map[shard.ID]room.Account)
-	for i, r := range regions {
-		for j, id := range r.Shards {
-			accounts[id] = group[i].Holders[j].Account
+	for g, regions := range groups {
+		for i, r := range regions {
+			for j, id := range r.Shards {
+				accounts[id] = all[g][i].Holders[j].Account
+			}
 		}
 	}
 	return accounts
@@ -217,7 +199,7 @@ func (c *Config) continuousFor(region topology.Region, id shard.ID, now Now) *di
 		d.Series = own.Series
 	}
 	if own.Account.Usable() > 0 && now.Cluster != 0 {
-		d.Account = c.move(c.coverGroups()[c.Schedule.Standing.Groups[region.Name]], c.Rooms, nil, now)[id]
+		d.Account = c.move([][]topology.Region{c.groupOf(region.Name)}, c.Rooms, nil, now)[id]
 	}
 	if slices.Contains(c.Schedule.StoodDown, region.Name) {
 		return d

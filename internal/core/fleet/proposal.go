@@ -6,11 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/shard"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
-// A Proposal is a schedule that takes something from some shards, and is not yet recorded as sold.
+// A Proposal is a schedule, or a booking of the continuous product, that takes something from some shards, and is not yet recorded as sold.
 //
 // A shard works without the fleet group, so one that was cut off as a smaller share was recorded would go on renewing
 // the larger (promise 5). So the schedule is first proposed, and shards keep within both it and the recorded one. It is
@@ -18,9 +19,11 @@ import (
 // give one up. Only the fleet group may: a shard cannot know whether it was recorded.
 type Proposal struct {
 	Schedule contract.Schedule
-	Actor    string
-	Since    unit.UTC
-	Epoch    uint64
+	// Lowered, in a proposal of a [ContinuousBooking], has the times for which that sells less. Schedule is then the recorded one.
+	Lowered contract.ContinuousSales `json:",omitempty"`
+	Actor   string
+	Since   unit.UTC
+	Epoch   uint64
 }
 
 // ProposalInDoubt reports whether a restore or an accepted loss may have forgotten that the proposal was recorded.
@@ -32,7 +35,26 @@ const maxProposalAge = 30 * time.Second
 
 // Proposes reports whether a schedule is the one that is proposed.
 func (c *Config) Proposes(s contract.Schedule) bool {
-	return c.Proposal != nil && sameSchedule(c.Proposal.Schedule, s)
+	return c.Proposal != nil && c.Proposal.Lowered == nil && sameSchedule(c.Proposal.Schedule, s)
+}
+
+// HasProposed reports whether a change of either kind is the one that is proposed.
+func (c *Config) HasProposed(x *Propose, now unit.UTC) bool {
+	p := c.Proposal
+	if x.Continuous == nil || p == nil || p.Lowered == nil {
+		return x.Continuous == nil && c.Proposes(x.Schedule)
+	}
+	now = max(now, p.Since)
+	_, left := p.Lowered.Cut(now)
+	return slices.Equal(left, c.lowering(x.Continuous, now))
+}
+
+// Giving returns the shards that must hold a change of either kind before it is recorded.
+func (c *Config) Giving(x *Propose, now unit.UTC) []shard.ID {
+	if x.Continuous != nil {
+		return c.holdersOf(c.lowering(x.Continuous, now), now)
+	}
+	return c.TakenFrom(x.Schedule, now)
 }
 
 func sameSchedule(a, b contract.Schedule) bool {
@@ -127,7 +149,8 @@ func (c *Config) revisionOnceRecorded(ordered contract.Contract, now Now) uint64
 }
 
 func (s *State) propose(x *Propose, c *Command) *Refusal {
-	if refusal := s.refuseSchedule(x.Schedule, x.IfVersion); refusal != nil {
+	lowered, refusal := s.checkProposed(x)
+	if refusal != nil {
 		return refusal
 	}
 	epoch := s.Config.Epoch
@@ -139,9 +162,26 @@ func (s *State) propose(x *Propose, c *Command) *Refusal {
 		return refuse(Conflict, "another change of the contract waits for its shards: try again")
 	}
 	s.Config = s.Config.next()
-	s.Config.Proposal = &Proposal{x.Schedule, c.Actor, s.Time, epoch}
+	s.Config.Proposal = &Proposal{Schedule: x.Schedule, Lowered: lowered, Actor: c.Actor, Since: s.Time, Epoch: epoch}
 	s.Config.Rollout.Revision++
 	return nil
+}
+
+// checkProposed refuses what could not be recorded, and returns [Proposal.Lowered].
+func (s *State) checkProposed(x *Propose) (contract.ContinuousSales, *Refusal) {
+	c := s.Config
+	if x.Continuous == nil {
+		return nil, s.refuseSchedule(x.Schedule, x.IfVersion)
+	}
+	booked, err := c.BookContinuous(x.Continuous, s.Time)
+	if err != nil {
+		return nil, refuse(Invalid, "nothing was booked: %v", err)
+	}
+	lowered := booked.Below(c.Continuous)
+	if lowered == nil || !c.unamendedSince(x.IfVersion) || c.ProposalInDoubt() {
+		return nil, changedMeanwhile()
+	}
+	return lowered, nil
 }
 
 // retract gives up the proposal, if there is one, and returns the line for the audit log.
@@ -218,7 +258,7 @@ func (r Rollout) mayExceed(region string, sale contract.Sale) bool {
 }
 
 func (s *State) retractIfProposed(x *Retract, c *Command) (string, *Refusal) {
-	if !s.Config.Proposes(x.Schedule) || s.Config.ProposalInDoubt() {
+	if !s.Config.HasProposed(&Propose{Schedule: x.Schedule, Continuous: x.Continuous}, s.Time) || s.Config.ProposalInDoubt() {
 		return "", nil
 	}
 	return s.retract(s.now(c)), nil

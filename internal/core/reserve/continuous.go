@@ -75,18 +75,16 @@ func addContinuous(c *api.Capacity, config *fleet.Config, readings []Reading, no
 	c.Warnings = w.WorstFirst()
 }
 
-// Overreach names each region's first sale that some results touch, and that is more than its batteries could hold. It is empty if there is none.
-func Overreach(booked contract.ContinuousSales, results []contract.ContinuousSale, c api.ContinuousReserve) string {
+// Overreach names each region's first sale that a booking raises to more than its batteries could hold. It is empty if there is none.
+func Overreach(before, booked contract.ContinuousSales, c api.ContinuousReserve) string {
 	var clauses []string
+	raised := before.Below(booked)
 	for _, r := range c.Regions {
-		i := slices.IndexFunc(booked.In(r.Name), func(s contract.ContinuousSale) bool {
-			return s.Share > r.Reach && slices.ContainsFunc(results, func(x contract.ContinuousSale) bool {
-				return x.Region == r.Name && x.Share > 0 && x.From < s.To && s.From < x.To
-			})
-		})
-		if i >= 0 {
-			s := booked.In(r.Name)[i]
-			clauses = append(clauses, fmt.Sprintf("%s would owe %.3f MW of %v from %v, and its batteries are known to reach %.3f MW", r.Name, s.Share.MW(), s.Product, s.From, r.Reach.MW()))
+		for _, p := range raised.In(r.Name) {
+			if s := booked.At(r.Name, p.From); s.Share > r.Reach {
+				clauses = append(clauses, fmt.Sprintf("%s would owe %.3f MW of %v from %v, and its batteries are known to reach %.3f MW", r.Name, s.Share.MW(), s.Product, p.From, r.Reach.MW()))
+				break
+			}
 		}
 	}
 	return strings.Join(clauses, "; ")

@@ -11,6 +11,8 @@ type Holder struct {
 	Account
 	// Can is the most that its homes could fill.
 	Can unit.Watts
+	// Had is what it held before it last gave any back.
+	Had unit.Watts
 	// Silent says that it has not been heard. It holds what it last held, and is lent no more.
 	Silent bool
 }
@@ -26,26 +28,50 @@ type Region struct {
 // stillPerMille is how far from what is wanted a holder's room may be, and stay. Otherwise it would follow every wobble of the offers.
 const stillPerMille = 5
 
-// Move recalls and lends room among regions that may cover for each other, and reports whether it changed any account.
-// Each region is to have its own sale. What its homes cannot fill goes to others that can.
-func Move(group []Region) (moved bool) {
-	var sold, held unit.Watts
-	for i := range group {
-		sold, held = sold+group[i].Sold, held+group[i].sum(Holder.held)
+// Move recalls and lends room in a fleet, and reports whether it changed any account. Regions cover for each other within
+// their group. Each is to have its own sale, and what its homes cannot fill goes to others that can.
+//
+// A sale may pass from one group to another, so a group grows only into what the whole fleet has sold and nobody holds.
+// It may lend again what it has just been given back, so that one group's excess does not stop the others' covers.
+func Move(groups ...[]Region) (moved bool) {
+	var unclaimed unit.Watts
+	for _, group := range groups {
+		sold, _, claimed := totals(group)
+		unclaimed += sold - claimed
 	}
+	for _, group := range groups {
+		sold, held, claimed := totals(group)
+		moved = move(group, min(sold, claimed+max(unclaimed, 0))-held) || moved
+		_, _, after := totals(group)
+		unclaimed -= after - claimed
+	}
+	return moved
+}
+
+// totals returns what a group has sold, what it holds, and the most that it may hold without growing.
+func totals(group []Region) (sold, held, claimed unit.Watts) {
+	var had unit.Watts
+	for i := range group {
+		sold, held, had = sold+group[i].Sold, held+group[i].sum(Holder.held), had+group[i].sum(Holder.had)
+	}
+	return sold, held, max(held, min(had, sold))
+}
+
+// move is [Move] for one group, which may hold so much more than it does.
+func move(group []Region, more unit.Watts) (moved bool) {
 	for i, want := range wants(group) {
 		r := &group[i]
 		for j, part := range r.parts(want) {
 			h, still := &r.Holders[j], part*stillPerMille/1000
 			before := h.Account
 			// The rule. Only this line keeps promise 5: what is wanted is a preference.
-			free := h.Held() + min(sold-held, r.limit()-r.sum(Holder.held))
+			free := h.Held() + min(more, r.limit()-r.sum(Holder.held))
 			if h.Usable() > part+still {
 				h.RecallTo(part)
 			} else if !h.Silent && h.Usable() < part-still && (free >= part || free > h.Usable()+still) {
 				h.lend(part, free)
 			}
-			held, moved = held+h.Held()-before.Held(), moved || h.Account != before
+			more, moved = more-h.Held()+before.Held(), moved || h.Account != before
 		}
 	}
 	return moved
@@ -61,6 +87,8 @@ func (r *Region) sum(of func(Holder) unit.Watts) (sum unit.Watts) {
 }
 
 func (h Holder) held() unit.Watts { return h.Held() }
+
+func (h Holder) had() unit.Watts { return h.Had }
 
 // can takes a silent holder to fill what it has, since nobody else could have that.
 func (h Holder) can() unit.Watts {

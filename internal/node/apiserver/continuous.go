@@ -9,12 +9,16 @@ import (
 	"prearm/internal/core/pay"
 	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 func (s *Server) continuousRoutes() {
 	serve(s, route{role: fleet.Read, pattern: "GET /v1/continuous", id: "get-continuous", summary: "See what is sold of the continuous product, and what is held now"},
 		func(ctx context.Context, _ *struct{}) (*body[api.ContinuousReserve], error) {
-			return reply(s.withSales(s.continuous(ctx), s.cfg.FleetConfig().Continuous), nil)
+			current := s.isCurrent(ctx)
+			held := s.withSales(s.continuous(ctx), s.cfg.FleetConfig().Continuous)
+			held.Unconfirmed = !current
+			return reply(held, nil)
 		})
 	serve(s, route{role: fleet.Operate, pattern: "POST /v1/continuous/results", id: "book-continuous", summary: "Book an auction's results for the continuous product"}, s.bookContinuous)
 }
@@ -28,10 +32,14 @@ func (s *Server) continuous(ctx context.Context) api.ContinuousReserve {
 
 func (s *Server) withSales(c api.ContinuousReserve, sales contract.ContinuousSales) api.ContinuousReserve {
 	c.Sales = []api.ContinuousSale{}
-	for now, i := s.now(), 0; i < len(sales); i++ {
-		if sales[i].To > now {
-			c.Sales = append(c.Sales, api.ContinuousSaleOf(sales[i]))
+	now := s.now()
+	for _, sale := range sales {
+		if sale.To > now {
+			c.Sales = append(c.Sales, api.ContinuousSaleOf(sale))
 		}
+	}
+	for i := range c.Regions {
+		c.Regions[i].Sold = sales.At(c.Regions[i].Name, now).Share
 	}
 	return c
 }
@@ -43,34 +51,68 @@ type continuousBooking struct {
 }
 
 func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*body[api.ContinuousReserve], error) {
-	booking := &fleet.ContinuousBooking{Results: each(in.Body.Results, api.ContinuousSale.Sale)}
-	for i, r := range booking.Results {
+	results := each(in.Body.Results, api.ContinuousSale.Sale)
+	for i, r := range results {
 		_, unread := r.Price.Lots(r.Share)
 		if err := cmp.Or(unread, pay.CheckCurrency(r.Price)); err != nil {
 			return nil, invalid("result %d: %v", i+1, err)
 		}
 	}
-	config := s.cfg.FleetConfig()
-	booked, err := config.BookContinuous(booking.Results, s.now())
-	if err != nil {
-		return nil, invalid("nothing was booked: %v", err)
-	}
 	held := s.continuous(ctx)
-	if !in.Oversell {
-		c, before := s.capacity(ctx), reserve.Sold{Dips: config.Schedule, Continuous: config.Continuous}
-		if why := cmp.Or(reserve.Overreach(booked, booking.Results, held), reserve.Crowding(before, reserve.Sold{Dips: before.Dips, Continuous: booked}, &c)); why != "" {
-			return nil, invalid("nothing was booked: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
+	if in.DryRun {
+		config, now := s.cfg.FleetConfig(), s.now()
+		booked, err := s.vetContinuous(ctx, config, results, now, held, in.Oversell)
+		if err != nil {
+			return nil, err
+		}
+		return reply(s.withSales(held, booked), s.hearFrom(ctx, config, config.Giving(&fleet.Propose{Continuous: results}, now)))
+	}
+	err := s.recordContinuous(ctx, results, held, in.Oversell)
+	return reply(s.withSales(held, s.cfg.FleetConfig().Continuous), err)
+}
+
+// recordContinuous is [Server.amend] for the results of a continuous product.
+func (s *Server) recordContinuous(ctx context.Context, results []contract.ContinuousSale, held api.ContinuousReserve, oversell bool) error {
+	id := changeID(ctx, "continuous", results)
+	for {
+		if done, err := s.amendedBefore(ctx, id); done || err != nil {
+			return err
+		}
+		config, now := s.cfg.FleetConfig(), s.now()
+		if _, err := s.vetContinuous(ctx, config, results, now, held, oversell); err != nil {
+			return err
+		}
+		asked := &fleet.Propose{Schedule: config.Schedule, Continuous: results, IfVersion: config.Version}
+		taken := config.Giving(asked, now)
+		if err := s.hearFrom(ctx, config, taken); err != nil {
+			s.retract(ctx, asked) // an earlier try may have proposed it
+			return err
+		}
+		err := s.record(ctx, config, asked, taken, now, func(version uint64) error {
+			return s.do(ctx, fleet.Command{ID: id, Change: &fleet.ContinuousBooking{Results: results, IfVersion: version}})
+		})
+		if !isConflict(err) {
+			return err
 		}
 	}
-	if !in.DryRun {
-		err = s.doOnce(ctx, fleet.Command{Change: booking})
-		booked = s.cfg.FleetConfig().Continuous
+}
+
+// vetContinuous returns the sales as some results would leave the config's, unless those are not to be booked.
+func (s *Server) vetContinuous(ctx context.Context, config *fleet.Config, results []contract.ContinuousSale, now unit.UTC, held api.ContinuousReserve, oversell bool) (contract.ContinuousSales, error) {
+	booked, err := config.BookContinuous(results, now)
+	switch {
+	case err != nil:
+		return nil, invalid("nothing was booked: %v", err)
+	case config.ProposalInDoubt():
+		return nil, bookingInDoubt()
+	case oversell:
+		return booked, nil
 	}
-	now := s.now()
-	for i := range held.Regions {
-		held.Regions[i].Sold = booked.At(held.Regions[i].Name, now).Share
+	c, before := s.capacity(ctx), reserve.Sold{Dips: config.Schedule, Continuous: config.Continuous}
+	if why := cmp.Or(reserve.Overreach(before.Continuous, booked, held), reserve.Crowding(before, reserve.Sold{Dips: before.Dips, Continuous: booked}, &c)); why != "" {
+		return nil, invalid("nothing was booked: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
 	}
-	return reply(s.withSales(held, booked), err)
+	return booked, nil
 }
 
 func (m metricWriter) continuous(c *api.ContinuousReserve) {

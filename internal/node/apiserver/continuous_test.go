@@ -235,3 +235,35 @@ func TestAContinuousSaleFallsOnTimeWithoutTheFleetGroup(t *testing.T) {
 		w.armsFCRN([][]*lineHome{north, nil}, 3000, 0)
 	}, oneShardEach)
 }
+
+func TestAContinuousSaleIsLoweredOnlyWithItsShards(t *testing.T) {
+	inWorld(t, 9, func(w *world) {
+		north, coast := w.lineHomes("north", 4), w.lineHomes("coast", 4)
+		all := slices.Concat(north, coast)
+		w.allowFCRN()
+		must(w.BookContinuous(w.ctx, []api.ContinuousSale{fcrN("north", 0, time.Hour, 8000), fcrN("coast", 0, time.Hour, 2000)}))
+		w.holdLines(all, all, lease, 10_500)
+
+		w.stopMajorityOf(2, topology.Fleet, 1)
+		if _, err := w.PreviewContinuous(w.ctx, []api.ContinuousSale{fcrN("coast", 0, time.Hour, 0)}); err == nil || !strings.Contains(err.Error(), "shard 2") {
+			w.Errorf("a cancellation that the coast cannot hear is answered with %v", err)
+		}
+	}, oneShardEach)
+}
+
+func TestARunningContinuousSaleIsLoweredWhateverItsBatteriesReach(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		north := w.lineHomes("north", 2)
+		w.allowFCRN()
+		must(w.BookContinuous(w.ctx, []api.ContinuousSale{fcrN("north", 0, time.Hour, 30_000)}))
+		w.holdLines(north, north, lease, 31_500)
+
+		careful := must(client.NewWithDialer(w.profile, w.bench.Dial))
+		defer careful.Close()
+		for _, watts := range []unit.Watts{20_000, 3000} {
+			must(careful.BookContinuous(w.ctx, []api.ContinuousSale{fcrN("north", -time.Hour, 90*time.Minute, watts)}))
+		}
+		w.holdLines(north, north, lease, 31_500)
+		w.armsFCRN([][]*lineHome{north, nil}, 3000, 0)
+	})
+}

@@ -10,42 +10,43 @@ import (
 	"prearm/internal/core/reserve"
 	"prearm/internal/core/shard"
 	"prearm/internal/sys/clock"
-	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
 
 // recallPollInterval is how often a borrower is asked whether it has cut its loan.
 const recallPollInterval = 100 * time.Millisecond
 
-// record commits an amendment of a fleet config. If some shards are to give something up, they must hold it first: see [fleet.Proposal].
-func (s *Server) record(ctx context.Context, config *fleet.Config, giving []shard.ID, now unit.UTC, id uint64, amend fleet.Amend) error {
+// record commits a change of what is sold, which was worked out from a fleet config. If some shards are to give something up, they must
+// hold it first: see [fleet.Proposal]. commit records it, if nothing has been amended since a version.
+func (s *Server) record(ctx context.Context, config *fleet.Config, x *fleet.Propose, giving []shard.ID, now unit.UTC, commit func(ifVersion uint64) error) error {
+	version := config.Version
 	if len(giving) == 0 {
-		return s.do(ctx, fleet.Command{ID: id, Change: &amend})
+		return commit(version)
 	}
-	if !config.Proposes(amend.Schedule) {
-		if err := s.do(ctx, fleet.Command{Change: &fleet.Propose{Schedule: amend.Schedule, IfVersion: amend.IfVersion}}); err != nil {
+	if !config.HasProposed(x, now) {
+		if err := s.do(ctx, fleet.Command{Change: x}); err != nil {
 			return err
 		}
-		// If the proposal has already gone, the amendment is refused and worked out again.
-		if config = s.cfg.FleetConfig(); config.Proposes(amend.Schedule) {
-			amend.IfVersion = config.Version
-			giving = append(giving, config.TakenFrom(amend.Schedule, now)...) // a shard may have been founded or given more meanwhile
+		// If the proposal has already gone, the change is refused and worked out again.
+		if config = s.cfg.FleetConfig(); config.HasProposed(x, now) {
+			version = config.Version
+			giving = append(giving, config.Giving(x, now)...) // a shard may have been founded or given more meanwhile
 		}
 	}
 	err := s.awaitShards(ctx, config, giving)
 	if err == nil {
-		err = s.do(ctx, fleet.Command{ID: id, Change: &amend})
+		err = commit(version)
 	}
 	if err != nil && !isConflict(err) {
-		s.retract(ctx, amend.Schedule)
+		s.retract(ctx, x)
 	}
 	return err
 }
 
-// retract gives up a schedule, if it is proposed. Should that fail, the proposal lapses.
-func (s *Server) retract(ctx context.Context, schedule contract.Schedule) {
-	if ctx.Err() == nil && s.cfg.FleetConfig().Proposes(schedule) {
-		_ = s.do(ctx, fleet.Command{Change: &fleet.Retract{Schedule: schedule}})
+// retract gives up a change, if it is proposed. Should that fail, the proposal lapses.
+func (s *Server) retract(ctx context.Context, x *fleet.Propose) {
+	if ctx.Err() == nil && s.cfg.FleetConfig().HasProposed(x, s.now()) {
+		_ = s.do(ctx, fleet.Command{Change: &fleet.Retract{Schedule: x.Schedule, Continuous: x.Continuous}})
 	}
 }
 

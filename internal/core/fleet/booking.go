@@ -1,0 +1,161 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"prearm/api/topology"
+	"prearm/internal/core/shard"
+	"prearm/protocol/contract"
+	"prearm/protocol/plan"
+	"prearm/protocol/unit"
+)
+
+// A ContinuousBooking records an auction's results for a continuous product. Like an [Amend], one that takes
+// something from a shard follows its [Proposal].
+type ContinuousBooking struct {
+	Results []contract.ContinuousSale
+	// IfVersion is as in an [Amend].
+	IfVersion uint64 `json:",omitempty"`
+}
+
+// BookContinuous returns the sales as some results would leave them, or why the log would refuse those, whatever the shards hold.
+func (c *Config) BookContinuous(results []contract.ContinuousSale, now unit.UTC) (contract.ContinuousSales, error) {
+	regions, envelope := c.Regions(), c.Widest()
+	for i, r := range results {
+		if err := r.Check(regions, envelope); err != nil {
+			return nil, fmt.Errorf("result %d: %w", i+1, err)
+		}
+	}
+	if len(results) == 0 {
+		return nil, errors.New("there are no results: give at least one")
+	}
+	booked, err := c.Continuous.Book(results, now)
+	if err != nil {
+		return nil, err
+	}
+	return booked, c.checkLoweredInTime(booked.Below(c.Continuous), now)
+}
+
+// checkLoweredInTime is [Config.CheckInTime] for the continuous product, whose leases have a bound of their own.
+func (c *Config) checkLoweredInTime(lowered contract.ContinuousSales, now unit.UTC) error {
+	lease, end := c.Schedule.Standing.Lease, min(c.Rollout.LongPlansEnd, now.Add(plan.LongestContinuousLease))
+	for _, sale := range lowered {
+		if sale.From.Add(lease) < end && len(c.holdersOver(sale, now)) > 0 {
+			return fmt.Errorf("%s's smaller sale from %v cannot be met in time, since plans of a longer lease may be valid until %v: begin it at %v or later",
+				sale.Region, sale.From, end, end.Add(-lease))
+		}
+	}
+	return nil
+}
+
+// lowering returns the times in which some results would lower a sale. They have been checked.
+func (c *Config) lowering(results []contract.ContinuousSale, now unit.UTC) contract.ContinuousSales {
+	booked, _ := c.Continuous.Book(results, now) // if they are refused, nothing is lowered
+	return booked.Below(c.Continuous)
+}
+
+// holdersOf returns the shards that must hear of some lowered sales. Any other can get room only with a later fleet config.
+func (c *Config) holdersOf(lowered contract.ContinuousSales, now unit.UTC) (ids []shard.ID) {
+	for _, sale := range lowered {
+		ids = append(ids, c.holdersOver(sale, now)...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// holdersOver returns the shards whose room would outlast a lowered sale, if they did not hear of it: its own region's, and
+// those that may then be covering for it. A region that covers now may not have heard that it has left the group.
+func (c *Config) holdersOver(lowered contract.ContinuousSale, now unit.UTC) (ids []shard.ID) {
+	groups := c.Schedule.Standing.Groups
+	for _, r := range c.Topology.Regions {
+		held := c.heldIn(r)
+		mayCover := func(s contract.ContinuousSale) bool {
+			return s.From < lowered.To && lowered.From < s.To && held > s.Share
+		}
+		over := held > lowered.Share
+		if r.Name != lowered.Region {
+			over = held > 0 && c.Schedule.Standing.Cover(r.Name) > 0 && slices.ContainsFunc(c.Continuous.In(r.Name), mayCover) &&
+				(groups[r.Name] == groups[lowered.Region] || held > c.Continuous.At(r.Name, now).Share)
+		}
+		for _, id := range r.Shards {
+			if over && c.Rooms[id].Account.Held() > 0 {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// heldIn returns the room in which a region's homes may have continuous plans.
+func (c *Config) heldIn(r topology.Region) (held unit.Watts) {
+	for _, id := range r.Shards {
+		held += c.Rooms[id].Account.Held()
+	}
+	return held
+}
+
+func (s *State) bookContinuous(x *ContinuousBooking, c *Command) (string, *Refusal) {
+	before, asked := s.Config, &Propose{Schedule: s.Config.Schedule, Continuous: x.Results}
+	if x.IfVersion != 0 && !before.unamendedSince(x.IfVersion) {
+		return "", changedMeanwhile()
+	}
+	booked, err := before.BookContinuous(x.Results, s.Time)
+	if err != nil {
+		return "", refuse(Invalid, "nothing was booked: %v", err)
+	}
+	proposed := before.HasProposed(asked, s.Time)
+	if x.IfVersion != 0 && !proposed && len(before.Giving(asked, s.Time)) > 0 {
+		return "", changedMeanwhile()
+	}
+	action := describeResults(x.Results, s.Time)
+	if !proposed && before.Proposal != nil && before.Proposal.Lowered != nil { // it was worked out from the sales that these replace
+		action += "; and " + s.retract(s.now(c))
+	}
+	s.Config = s.Config.next()
+	s.Config.Amended = s.Config.Version
+	if proposed {
+		s.Config.Proposal, s.Config.Rollout.Revision = nil, before.revisionOnceRecorded(before.Rollout.Ordered, s.now(c))
+	}
+	s.keepContinuous(booked)
+	return action, nil
+}
+
+// describeResults gives all of them, so that the audit log is enough to book them again. The line is hashed into the
+// replicated state, so its sum is of integers: processors round a sum of products of floats differently.
+func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
+	var rows strings.Builder
+	span, sold := results[0].Period, new(big.Int)
+	for i, r := range results {
+		span.From, span.To = min(span.From, r.From), max(span.To, r.To)
+		sold.Add(sold, new(big.Int).Mul(big.NewInt(int64(r.Share)), big.NewInt(int64(max(r.To-max(r.From, now), 0)))))
+		if i > 0 && r.Period == results[i-1].Period {
+			rows.WriteString(", ")
+		} else {
+			fmt.Fprintf(&rows, "; from %v to %v: ", r.From, r.To)
+		}
+		if fmt.Fprintf(&rows, "%s %s", r.Region, inMegawatts(r.Share)); r.Price != "" {
+			fmt.Fprintf(&rows, " (%s)", r.Price)
+		}
+	}
+	hours := new(big.Rat).SetFrac(sold, big.NewInt(int64(unit.Megawatt)*time.Hour.Milliseconds()))
+	return fmt.Sprintf("booked %d results for %v, from %v to %v, of %s MW hours%s", len(results), results[0].Product, span.From, span.To, hours.FloatString(3), &rows)
+}
+
+// keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.
+func (s *State) keepContinuous(sales contract.ContinuousSales) {
+	var ended contract.ContinuousSales
+	s.Config.Continuous = nil
+	for _, sale := range sales {
+		if sale.To <= s.Time {
+			ended = append(ended, sale)
+		} else {
+			s.Config.Continuous = append(s.Config.Continuous, sale)
+		}
+	}
+	s.fileContinuous(ended)
+}
