@@ -71,10 +71,16 @@ func (s *Server) listMoves(context.Context, *struct{}) (*body[[]api.Move], error
 // arrivalPoll is how often a call looks again for a device that is between two shards.
 const arrivalPoll = 100 * time.Millisecond
 
-// A sighting is a device as the shard that serves it knows it, and that shard's region.
+// A sighting is a device as the shard that serves it knows it, with that shard's region, and the one that it is on its way to.
 type sighting struct {
 	roster.Device
-	region string
+	region, movingTo string
+}
+
+// sightingIn takes both regions from one topology. From two, a move that ended between them would seem never to have been made.
+func sightingIn(t topology.Topology, id shard.ID, d roster.Device) sighting {
+	region, _ := t.RegionOf(id)
+	return sighting{d, region.Name, movingTo(t, d.ID)}
 }
 
 // served returns some devices. It waits for those that are between two shards.
@@ -87,8 +93,7 @@ func (s *Server) served(ctx context.Context, ids ...checkin.DeviceID) (map[check
 			asked[t.ShardOf(id)] = append(asked[t.ShardOf(id)], id)
 		}
 		err := inParallel(asked, func(id shard.ID, own []checkin.DeviceID) error {
-			region, exists := t.RegionOf(id)
-			if !exists {
+			if _, exists := t.RegionOf(id); !exists {
 				return roster.ErrNotEnrolled
 			}
 			devices, err := s.cfg.Shards.Lookup(ctx, id, own)
@@ -96,7 +101,7 @@ func (s *Server) served(ctx context.Context, ids ...checkin.DeviceID) (map[check
 			defer mu.Unlock()
 			for _, d := range devices {
 				if !d.Released() {
-					seen[d.ID] = sighting{d, region.Name}
+					seen[d.ID] = sightingIn(t, id, d)
 				}
 			}
 			return err

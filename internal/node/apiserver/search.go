@@ -89,8 +89,12 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 		}
 	}
 	found, errs := make([]roster.Found, len(ids)), make([]error, len(ids))
-	counts := countersOf(s.cfg.FleetConfig().Topology.Routes)
-	away := s.matchingGuests(ctx, search, ids, counts)
+	t := s.cfg.FleetConfig().Topology
+	counts := countersOf(t.Routes)
+	away, err := s.matchingGuests(ctx, search, ids, counts)
+	if err != nil {
+		return nil, err
+	}
 	var asking sync.WaitGroup
 	ask := func(ctx context.Context, i, from, limit int) {
 		own := searchIn(search, ids, counts[ids[i]], away)
@@ -124,13 +128,13 @@ func (s *Server) listDevices(ctx context.Context, in *deviceQuery) (*body[api.De
 	var released []checkin.DeviceID
 	for i := range found {
 		for j := range found[i].Devices {
-			if d := &found[i].Devices[j]; d.Released() || (search.Enrolled || away[d.ID]) && s.shardOf(d.ID) != ids[i] { // a restore revokes it wherever it has been
+			if d := &found[i].Devices[j]; d.Released() || (search.Enrolled || away[d.ID]) && t.ShardOf(d.ID) != ids[i] { // a restore revokes it wherever it has been
 				released = append(released, d.ID)
 			}
 		}
 	}
 	moved, err := s.served(ctx, released...)
-	return reply(s.pageOf(ids, found, errs, first, moved), err)
+	return reply(s.pageOf(t, ids, found, errs, first, moved), err)
 }
 
 // searchIn returns one shard's part of a search of several.
@@ -148,36 +152,38 @@ func searchIn(search roster.Search, ids []shard.ID, moved, away map[checkin.Devi
 }
 
 // matchingGuests returns the moved devices that match a filter where they are, and are to be listed where they were enrolled.
-// Those of a shard that is away are all taken to match, so a page that reaches one fails, and does not pass it over.
-func (s *Server) matchingGuests(ctx context.Context, search roster.Search, ids []shard.ID, counts map[shard.ID]map[checkin.DeviceID]bool) map[checkin.DeviceID]bool {
+// Only the shard that has them can say which they are, so without its answer no page is known to be right.
+func (s *Server) matchingGuests(ctx context.Context, search roster.Search, ids []shard.ID, counts map[shard.ID]map[checkin.DeviceID]bool) (map[checkin.DeviceID]bool, error) {
 	if search.Enrolled {
-		return nil
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, longSummaryTimeout)
-	defer cancel()
+	hosts := make(map[shard.ID]roster.Search)
+	passed := make(map[checkin.DeviceID]bool) // through one of these shards, which may then list it
+	for _, id := range ids {
+		for device, counted := range counts[id] {
+			passed[device] = passed[device] || !counted
+		}
+	}
+	for _, id := range ids {
+		for device, counted := range counts[id] {
+			if counted && passed[device] {
+				hosts[id] = searchIn(search, ids, counts[id], nil)
+				break
+			}
+		}
+	}
 	guests := make(map[checkin.DeviceID]bool)
 	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, id := range ids {
-		if counts[id] == nil {
-			continue
+	err := inParallel(hosts, func(id shard.ID, own roster.Search) error {
+		found, err := s.cfg.Shards.Search(ctx, id, own)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, guest := range found.Guests {
+			guests[guest] = true
 		}
-		asking.Go(func() {
-			found, err := s.cfg.Shards.Search(ctx, id, searchIn(search, ids, counts[id], nil))
-			mu.Lock()
-			defer mu.Unlock()
-			for _, guest := range found.Guests {
-				guests[guest] = true
-			}
-			for device, counted := range counts[id] {
-				if err != nil && counted {
-					guests[device] = true
-				}
-			}
-		})
-	}
-	asking.Wait()
-	return guests
+		return err
+	})
+	return guests, err
 }
 
 // countersOf returns each shard's [roster.Search.Moved]. A device counts in its old region until its move has ended.
@@ -211,8 +217,8 @@ func endPage(ids []shard.ID, found []roster.Found) (next string) {
 	return next
 }
 
-// pageOf joins the shards' answers. The page begins in the shard at index first.
-func (s *Server) pageOf(ids []shard.ID, found []roster.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
+// pageOf joins the answers that the shards gave under a topology. The page begins in the shard at index first.
+func (s *Server) pageOf(t topology.Topology, ids []shard.ID, found []roster.Found, errs []error, first int, moved map[checkin.DeviceID]sighting) api.DevicePage {
 	page := api.DevicePage{Devices: []api.Device{}}
 	page.Next = endPage(ids[first:], found[first:])
 	var tally roster.Tally
@@ -227,13 +233,12 @@ func (s *Server) pageOf(ids []shard.ID, found []roster.Found, errs []error, firs
 		if i < first {
 			page.Skipped += f.Onward
 		}
-		region, _ := s.cfg.FleetConfig().Topology.RegionOf(ids[i])
 		for _, d := range f.Devices {
 			seen, elsewhere := moved[d.ID]
 			if !elsewhere {
-				seen = sighting{d, region.Name}
+				seen = sightingIn(t, ids[i], d)
 			}
-			page.Devices = append(page.Devices, s.deviceOf(seen.Device, seen.region))
+			page.Devices = append(page.Devices, s.deviceOf(seen))
 		}
 	}
 	if page.Skipped+len(page.Devices) >= page.Matches && page.Unknown == 0 {

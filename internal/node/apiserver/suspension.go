@@ -47,7 +47,7 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 				if d.Released() && before.ShardOf(d.ID) == id { // if it had arrived, its new shard speaks for it
 					released = append(released, d.ID)
 				} else if !d.Released() && !listed[d.ID] {
-					suspects, listed[d.ID] = append(suspects, s.deviceOf(d, region.Name)), true
+					suspects, listed[d.ID] = append(suspects, s.deviceOf(sightingIn(before, id, d))), true
 				}
 			}
 		}
@@ -55,7 +55,7 @@ func (s *Server) listSuspects(ctx context.Context, _ *struct{}) (*body[[]api.Dev
 	seen, err := s.served(ctx, released...)
 	for _, id := range released {
 		if d := seen[id]; d.Suspended && !listed[id] {
-			suspects = append(suspects, s.deviceOf(d.Device, d.region))
+			suspects = append(suspects, s.deviceOf(d))
 		}
 	}
 	return reply(suspects, err)
