@@ -93,7 +93,7 @@ func (n *Node) leads(id shard.ID) bool {
 func (n *Node) routes() http.Handler {
 	server := apiserver.New(apiserver.Config{
 		Self: n.self.ID, Shards: n.shardServer, Fleet: n.fleetServer, Admin: n, Earnings: n.earningsFiles(),
-		FleetConfig: n.knownConfig, NewerMayBeInForce: func() bool { return n.configView().NewerMayBeInForce() },
+		FleetConfig: n.knownConfig, NewerMayBeInForce: n.newerMayBeInForce,
 		HomePlan: n.homePlan, Clocks: n.mesh.Clocks, HearMeter: n.mesh.HearMeter, Survey: n.survey, Congested: n.congested, Gateway: n.gateway.Stats, Reminders: n.gateway.Reminders, ForgottenSerial: n.gateway.ForgottenSerial, Log: n.log,
 		Moved: n.movedSites, SlowNodes: n.host.NamedSlow, Leaders: n.host, Authorized: n.door.Seat, CaughtUp: n.standing, ClientSecret: os.Getenv("PREARM_OIDC_CLIENT_SECRET"),
 	})

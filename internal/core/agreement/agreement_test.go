@@ -75,11 +75,16 @@ func TestANodeAwaitsEveryMemberThatMayBeAhead(t *testing.T) {
 	own, all := config(2), []topology.NodeID{1, 2, 3, 4, 5}
 	r.NoteHeld(2, config(1).Edition())
 	r.NoteHeld(3, config(3).Edition())
-	if v := r.View(1, own, all); v.InForce(own.Edition()) || !v.NewerMayBeInForce() {
+	told := map[topology.NodeID]fleet.Edition{2: config(1).Edition(), 3: config(3).Edition()}
+	if v := r.View(1, own, all); v.InForce(own.Edition()) || !v.NewerMayBeInForce(told) {
 		t.Error("a config that two nodes hold is in force, or surely the newest")
 	}
 	r.NoteHeld(4, own.Edition())
-	if v := r.View(1, own, all); !v.InForce(own.Edition()) || v.NewerMayBeInForce() || !slices.Equal(v.Awaited(), []string{"c", "e"}) {
+	if !r.View(1, own, all).NewerMayBeInForce(told) {
+		t.Error("what a node once said is taken for what it holds now")
+	}
+	told[4] = own.Edition()
+	if v := r.View(1, own, all); !v.InForce(own.Edition()) || v.NewerMayBeInForce(told) || !slices.Equal(v.Awaited(), []string{"c", "e"}) {
 		t.Errorf("the view is %+v", v)
 	}
 }

@@ -32,11 +32,12 @@ func (v View) HasLaggards(edition fleet.Edition) bool {
 	return slices.ContainsFunc(v.reachable, func(id topology.NodeID) bool { return v.holds[id].Before(edition) })
 }
 
-// NewerMayBeInForce reports whether three nodes may hold a newer config than this one, being out of reach or having said so.
-func (v View) NewerMayBeInForce() bool {
+// NewerMayBeInForce reports whether three nodes may hold a newer config than this one. told is what members have answered
+// since the caller began to doubt. What they said before that shows nothing, since their news may have had no way in.
+func (v View) NewerMayBeInForce(told map[topology.NodeID]fleet.Edition) bool {
 	ahead := 0
 	for _, peer := range v.own.Topology.Members() {
-		if v.mayBeAhead(peer.ID) || !slices.Contains(v.reachable, peer.ID) {
+		if theirs, answered := told[peer.ID]; peer.ID != v.self && (!answered || v.own.Edition().Before(theirs)) {
 			ahead++
 		}
 	}

@@ -32,7 +32,7 @@ type surety int
 const (
 	// byLeader takes the word of the fleet group's leader.
 	byLeader surety = iota
-	// byLeaderOrPeers can do without it, if too few other nodes may hold a newer config for that to be in force.
+	// byLeaderOrPeers can do without it, if so many other nodes answer that they hold no newer config that none can be in force.
 	byLeaderOrPeers
 	// toRefuse is for a change that the leader works out from its own config. This node's can only get it refused.
 	toRefuse
@@ -76,8 +76,8 @@ func (s *Server) makeSure(ctx context.Context, need surety) error {
 		if s.catchUp(brief) == nil {
 			return nil
 		}
-		<-brief.Done() // by when a node that has just resumed has heard what its peers hold
-		if !s.cfg.NewerMayBeInForce() {
+		<-brief.Done() // by when a node that has just resumed can reach its peers
+		if !s.cfg.NewerMayBeInForce(ctx) {
 			return ctx.Err()
 		}
 	case byLeader:
