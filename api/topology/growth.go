@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/contract"
 )
 
 // A new shard begins as a spare: an empty group that is in no region. Nothing is saved in a spare, so its nodes may
@@ -14,7 +15,7 @@ import (
 
 const (
 	// MaxRegions bounds the regions that may be added, counting those retired.
-	MaxRegions = 1000
+	MaxRegions = contract.MaxRegions
 	// maxForgotten is how many numbers a restore or an accepted loss keeps for the shards that it may have forgotten.
 	maxForgotten = MaxRegions
 	// maxSkipped bounds the empty rows that one reserved number adds. A backup can have forgotten restores and losses too, each with its skip.

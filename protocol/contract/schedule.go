@@ -84,6 +84,9 @@ func (s Schedule) Check(regions []string) error {
 	if len(s.Blocks) > MaxBlocks {
 		return fmt.Errorf("%d blocks are too many: send at most %d, and the rest later", len(s.Blocks), MaxBlocks)
 	}
+	if err := checkSize(len(s.Blocks), len(s.Standing.Shares)); err != nil {
+		return err
+	}
 	for i := range s.Blocks {
 		if err := s.checkBlock(i, regions); err != nil {
 			return field.Item("blocks", i, err)

@@ -3,7 +3,7 @@ package contract
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -11,8 +11,8 @@ import (
 const (
 	// fewRegions are as quickly named as left out.
 	fewRegions = 3
-	// maxStoredSales is more than any fleet has regions times blocks. It bounds the memory that a short text can take.
-	maxStoredSales = 400_000
+	// MaxRegions bounds a fleet's regions, counting those retired.
+	MaxRegions = 1000
 )
 
 // Usual returns the product that the block gives to most of a fleet's many regions, if there is one, and the other regions in order.
@@ -72,6 +72,14 @@ func (s Schedule) MarshalJSON() ([]byte, error) {
 	return json.Marshal(stored)
 }
 
+// checkSize bounds the memory that a short text can take. [Schedule.Check] has the same bound, so whatever passes that can be read back.
+func checkSize(blocks, regions int) error {
+	if blocks > MaxBlocks*MaxRegions/max(1, regions) {
+		return fmt.Errorf("%d blocks of %d regions are too many: a schedule holds %d blocks of %d", blocks, regions, MaxBlocks, MaxRegions)
+	}
+	return nil
+}
+
 // UnmarshalJSON refuses a field that it does not know.
 func (s *Schedule) UnmarshalJSON(text []byte) error {
 	var stored storedSchedule
@@ -80,8 +88,8 @@ func (s *Schedule) UnmarshalJSON(text []byte) error {
 	if err := decoder.Decode(&stored); err != nil {
 		return err
 	}
-	if len(stored.Blocks) > maxStoredSales/max(1, len(stored.Standing.Shares)) {
-		return errors.New("the schedule has more blocks or regions than any fleet can")
+	if err := checkSize(len(stored.Blocks), len(stored.Standing.Shares)); err != nil {
+		return err
 	}
 	*s = Schedule{Standing: stored.Standing, StoodDown: stored.StoodDown}
 	for _, b := range stored.Blocks {
