@@ -111,7 +111,7 @@ func TestAnEventIsSettledAgainFromALogThatALossHasShortened(t *testing.T) {
 	g.refuses(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 2, 1, 1))}}, "holds reports that this one would not")
 
 	g.must(Command{Change: &Loss{Group: 1, Number: 1}})
-	g.refuses(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1))}}, "every shard can be heard")
+	g.refuses(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1, -1))}}, "every shard can be heard")
 	g.must(Command{Change: &Revise{Revision: *g.shortened(10, g.cut(1, 1, 1, 1))}})
 	g.must(Command{Change: g.closing(1, 2)})
 }
