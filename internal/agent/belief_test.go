@@ -177,7 +177,7 @@ func TestAWildReadingOfTheSitesMeterEndsNoResponse(t *testing.T) {
 				return -30_000, nil
 			}
 			return -h.now().delivering(), nil
-		}, site)
+		}, checkOf(t), site)
 		h.start()
 		h.pass(10 * time.Second)
 		h.grid(dip, 5*time.Second)

@@ -30,7 +30,7 @@ func newTwoWayHome(t *testing.T, load unit.Watts) twoWayHome {
 	h.down.side, h.down.tap = plan.High, site.addTap(rating)
 	ctx, stop := context.WithCancel(context.Background())
 	t.Cleanup(stop)
-	go watchMeter(ctx, func() (unit.Watts, error) { return load - h.up.now().delivering(), nil }, site)
+	go watchMeter(ctx, func() (unit.Watts, error) { return load - h.up.now().delivering(), nil }, checkOf(t), site)
 	h.up.steward = h.up.newSteward()
 	h.down.steward, h.down.second, h.up.back = h.up.steward, true, h.down.tap
 	battery := newSharedBattery(h.up, h.up.steward)

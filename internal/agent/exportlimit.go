@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"prearm/device"
-	"prearm/internal/agent/belief"
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/regmap"
-	"prearm/internal/sys/clock"
 	"prearm/protocol/field"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -100,12 +98,6 @@ func (c *connection) draws() (now interval) {
 
 func (i *interval) widen(to interval) { i.least, i.most = min(i.least, to.least), max(i.most, to.most) }
 
-// siteLeap is the change of the site's power that is read twice, since one wild reading would end a response.
-const siteLeap unit.Watts = 200
-
-// A meterReader takes each reading of the site's meter, or nil if it failed.
-type meterReader interface{ readMeter(site *unit.Watts) }
-
 func (c *connection) readMeter(site *unit.Watts) {
 	if site != nil {
 		site = new(c.side.Draw(*site))
@@ -113,19 +105,12 @@ func (c *connection) readMeter(site *unit.Watts) {
 	c.noteMeter(site)
 }
 
-// watchMeter reads the site's meter until ctx ends.
-func watchMeter(ctx context.Context, read func() (unit.Watts, error), readers ...meterReader) {
-	var last unit.Watts
-	startles := func(site unit.Watts) bool { return max(site-last, last-site) > siteLeap }
-	for clock.Sleep(ctx, idlePollInterval) {
-		var reading *unit.Watts
-		if site, err := read(); err == nil {
-			last = belief.Confirm(site, startles, read)
-			reading = new(last)
-		}
-		for _, r := range readers {
-			r.readMeter(reading)
-		}
+func (c *connection) awaitMeter() {
+	c.noteMeter(nil)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.metered() {
+		c.measured = time.Now()
 	}
 }
 

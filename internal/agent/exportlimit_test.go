@@ -36,7 +36,7 @@ func newSunnyHome(t *testing.T, meterIsLate bool) *sunnyHome {
 			return shown, nil
 		}
 		return last, nil
-	}, site)
+	}, checkOf(t), site)
 	h.start()
 	h.pass(lease)
 	return h

@@ -18,14 +18,15 @@ import (
 // boundHeld keeps a battery within those limits, and sets the most that it may be commanded to draw.
 func (a *agent) boundHeld(e *device.Equipment, o limitInputs) {
 	held, noise := o.baseline-a.device.Setpoint(), o.rating.Percent(2)
-	if a.back != nil && a.oneWay {
+	bound := a.back != nil && a.back.battery > 0
+	if bound && a.oneWay {
 		a.back.note(-e.Draw, -held, -o.baseline)
 	}
 	if a.device.Setpoint() == 0 {
 		held = max(held, e.Draw) // which is about to be the baseline
 	}
 	a.mostHeld = device.OffLimits
-	if a.back != nil {
+	if bound {
 		if a.mostHeld = a.back.mayHold(noise); held > a.mostHeld+noise {
 			e.Least, e.Reason = device.OffLimits, checkin.ExportLimit
 			a.limited = fmt.Sprintf("the site may %s only %d W, and a response could hold the battery over that", way(a.back.side), a.back.limit)

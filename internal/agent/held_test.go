@@ -53,7 +53,7 @@ func newServingHome(t *testing.T, wants unit.Watts, metered bool, limits ...*con
 		for _, limit := range limits {
 			readers = append(readers, limit)
 		}
-		go watchMeter(t.Context(), func() (unit.Watts, error) { return b.draw() - unit.Watts(b.wants.Load()), nil }, readers...)
+		go watchMeter(t.Context(), func() (unit.Watts, error) { return b.draw() - unit.Watts(b.wants.Load()), nil }, checkOf(t), readers...)
 	}
 	h.up.pass(lease)
 	return h, b

@@ -14,7 +14,7 @@ import (
 // wishDeadband is the least change in the house's draw that is worth a new setpoint.
 const wishDeadband unit.Watts = 50
 
-var errSiteUnread = errors.New("the site's meter has not been read lately, so self-consumption is left to the inverter")
+var errSiteUnread = errors.New("the site's meter has not been read lately, or did not show the battery's last step, so self-consumption is left to the inverter")
 
 // A household follows what a site would draw with its batteries idle and no load shed, so that the batteries can cancel that.
 type household struct {
@@ -65,13 +65,6 @@ func (m *member) note(adds, asked unit.Watts, helps battery.Bounds) {
 	}
 }
 
-// noteShed keeps a battery from discharging less because a load beside it responds.
-func (a *agent) noteShed() {
-	if a.member != nil && a.steward == nil {
-		a.member.note(-a.delivering(), -a.device.Setpoint(), battery.Bounds{})
-	}
-}
-
 // readMeter waits until the equipment has been steady for as long as the meter may lag it. Otherwise a battery's own step would be
 // taken for the house's, and it would swing. The meter may also show a step first. Equipment that never rests, or whose
 // optimiser never does, is waited for only so long.
@@ -89,6 +82,14 @@ func (h *household) readMeter(site *unit.Watts) {
 	h.judged = h.read
 	if wish := battery.SelfConsumption(*site, h.sum()); max(wish-h.wish, h.wish-wish) > wishDeadband {
 		h.wish = wish
+	}
+}
+
+func (h *household) awaitMeter() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.read) < siteReadingLife {
+		h.read = time.Now()
 	}
 }
 

@@ -36,8 +36,9 @@ type site struct {
 	batteries map[folder]*sharedBattery
 	stewards  map[folder]*steward
 	// household is nil unless the site does self-consumption.
-	household *household
-	opened    []io.Closer
+	household  *household
+	meterCheck meterCheck
+	opened     []io.Closer
 }
 
 // Run runs a file's devices until ctx ends. Only a mistake in their files stops it from
@@ -78,7 +79,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger) (err error) {
 	shared.Go(func() { shareSensor(running, s.sensor, s.feeds) })
 	if meter := openMeter(c.siteMeter()); meter != nil {
 		s.opened = append(s.opened, meter)
-		shared.Go(func() { watchMeter(running, meter.Draw, readers...) })
+		shared.Go(func() { watchMeter(running, meter.Draw, &s.meterCheck, readers...) })
 	}
 	for _, a := range s.agents {
 		if a.steward != nil && a.steward.link != nil && !a.second {
@@ -107,7 +108,7 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 	}
 	feed := make(sensorFeed, 1)
 	w := world{
-		clock: clock.System{}, log: log.With("device", credential.Name), sensor: feed, udp: overUDP,
+		clock: clock.System{}, log: log.With("device", credential.Name), sensor: feed, udp: overUDP, meterCheck: &s.meterCheck,
 		saveOptOut: owners.setOptedOut, markHolding: dir.markHolding, markLate: dir.markLate, saveResponses: dir.saveResponses,
 		saveKept:   func(kept handshake.Kept) error { return dir.saveKept(credential, kept) },
 		saveLimits: func(l Limits) error { return owners.writeJSON(limitsFile, chosenLimits{l, c.Owner}) },
@@ -157,7 +158,7 @@ func (s *site) stewardOf(c Config, credential api.Credential) *steward {
 	return s.stewards[owners]
 }
 
-// connect returns a device's taps on the site's limits: in the way that it responds and, for a battery, the other way.
+// connect returns a device's taps on the site's limits: in the way that it responds, and the other way.
 func (s *site) connect(d setup) (ahead, back *tap) {
 	if d.second {
 		first := s.agents[slices.IndexFunc(s.agents, func(a *agent) bool { return a.credential.Name == d.credential.Name })]
@@ -170,7 +171,7 @@ func (s *site) connect(d setup) (ahead, back *tap) {
 	for _, c := range s.connections {
 		if c.side == d.credential.Envelope.Side {
 			ahead = c.addTap(battery)
-		} else if battery > 0 {
+		} else {
 			back = c.addTap(battery)
 			back.onlyHolds = d.oneWay
 		}

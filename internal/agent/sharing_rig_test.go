@@ -201,6 +201,6 @@ func newHouse(t *testing.T, equipment []func() unit.Watts, readers ...meterReade
 			return h.draw(), nil
 		}
 		return shown, nil
-	}, readers...)
+	}, checkOf(t), readers...)
 	return h
 }

@@ -77,6 +77,8 @@ const (
 const (
 	// meterLag is by how many of its readings it may be ahead of the devices' own, or behind them.
 	meterLag = 2
+	// slowestMeter is how long it may take to show a step of theirs. Many utility meters give a new figure only so often.
+	slowestMeter = 10 * time.Second
 	// siteReadingLife is how long what it showed stands, if it stops answering.
 	siteReadingLife = 5 * time.Second
 )
