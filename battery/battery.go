@@ -75,7 +75,7 @@ type Order struct {
 	Following bool
 	// Readying says that the baseline goes further against a side than the owner wishes, to be ready for its sale.
 	Readying [len(sides)]bool
-	// Fading says that an event's slice is nearly spent, and unavailable.
+	// Fading says that an event's slice is nearly spent, or its response is still cut for that. It is unavailable.
 	Fading [len(sides)]bool
 }
 
@@ -218,9 +218,11 @@ func (m *Manager) respond(now unit.Instant, in *Input, limits Bounds, o *Order) 
 		h := &in.Holdings[side]
 		left, _ := m.store(side, in)
 		event := in.slices(side)[Event]
-		gives := h.Asked - m.faders[side][Event].step(now, event, left, h.Asked)
+		f := &m.faders[side][Event]
+		gives := h.Asked - f.step(now, event, left, h.Asked, !h.Busy)
 		o.Gives[side] = max(min(gives, h.Lent-max(towards(side, o.Line), 0), limits.towards(side)-towards(side, o.Baseline)), 0)
-		o.Fading[side] = m.faders[side][Event].on && in.Room[side].Energy < energy(event.Watts, event.FadeUntil) // not only in a drill
+		spent := f.on && in.Room[side].Energy < energy(event.Watts, event.FadeUntil)
+		o.Fading[side] = spent || f.takes > 0 && !m.drills[side].on
 	}
 }
 

@@ -130,7 +130,8 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 			free = min(free, most-towards(side, m.wish))
 		}
 		lasting := max(s[Continuous].Watts, power(way.Energy-beneath, unitSlice.RestoreBelow))
-		if way.Energy-beneath < energy(s[Continuous].Watts, m.fadesBelow(side, unitSlice.Terms)) {
+		cut := m.faders[side][Continuous].takes > 0 && !m.lineDrill.on
+		if cut || way.Energy-beneath < energy(s[Continuous].Watts, m.fadesBelow(side, unitSlice.Terms)) {
 			lasting = 0
 		}
 		r.Offer = min(r.Offer, lasting, withKept(free-s[Event].Watts-other.Watts.Percent(other.KeptPercent)))

@@ -61,7 +61,7 @@ func (m *Manager) followLine(now unit.Instant, in *Input) unit.Watts {
 	if m.lineDrill.on {
 		draw = m.followInDrill(now, in)
 	} else {
-		draw = m.faded(now, asked, in.lineStore)
+		draw = Bounds{-share, share}.cut(m.faded(now, asked, in.lineStore))
 	}
 	if urgent && (asked != l.asked || share != l.share) || now.Sub(l.taken) >= linePeriod {
 		l.asked, l.share, l.wanted, l.taken = asked, share, draw, now
@@ -74,7 +74,7 @@ func (m *Manager) faded(now unit.Instant, asked unit.Watts, store func(plan.Side
 	for _, side := range sides {
 		s, left := store(side)
 		w := max(towards(side, -asked), 0)
-		draw += towards(side, w-m.faders[side][Continuous].step(now, s, left, w))
+		draw += towards(side, w-m.faders[side][Continuous].step(now, s, left, w, s.Watts == 0))
 	}
 	return draw
 }

@@ -43,15 +43,22 @@ func (r *restorer) step(now unit.Instant, s Slices, left, cushion unit.Joules, n
 type fader struct {
 	on    bool
 	asked rollingMean
+	// takes is what step last returned. It outlasts on, so a slice is not offered until this too is gone (promise 2).
+	takes unit.Watts
 }
 
 // step returns the watts to take off what the slice's curve asks for: their mean, over the recent time in which it was nearly spent.
-func (f *fader) step(now unit.Instant, s Slice, left unit.Joules, asked unit.Watts) unit.Watts {
+// The mean belongs to what is being followed, and is forgotten once that has ended. A later share or response is owed in full (promise 1).
+func (f *fader) step(now unit.Instant, s Slice, left unit.Joules, asked unit.Watts, ended bool) unit.Watts {
 	f.on = s.Watts > 0 && s.FadeBelow > 0 && (left < energy(s.Watts, s.FadeBelow) || f.on && left < energy(s.Watts, s.FadeUntil))
 	if !f.on {
 		asked = 0
 	}
-	return unit.Watts(f.asked.step(now, float64(asked)) + 0.5)
+	if !f.on && ended {
+		f.asked = rollingMean{}
+	}
+	f.takes = unit.Watts(f.asked.step(now, float64(asked)) + 0.5)
+	return f.takes
 }
 
 // A rollingMean is the mean, over the last meanWindow, of a value that changes in steps. It begins at zero.
