@@ -22,7 +22,7 @@ import (
 
 const (
 	// MaxNote is the size of the longest note.
-	MaxNote = 200
+	MaxNote = 224
 	// maxNotes bounds a locker. One that would pass it refuses to be handed more.
 	maxNotes = 8192
 	// tick is how often a locker compares clocks, and tries to return its peers' notes.

@@ -32,8 +32,10 @@ func (l *link) sendPing(ping message) {
 }
 
 // notePing takes an answer. The caller holds l.mu.
-func (l *link) notePing() {
+func (l *link) notePing(answer stamp) {
 	if len(l.pinged) > 0 {
+		now := l.mesh.clock.Now() // before the time that the ping took, so that a pause in between only loosens the bound
+		l.mesh.time.lead.note(l.peer, answer, now.Add(-time.Since(l.pinged[0])))
 		l.lag.Answers, l.lag.Took, l.pinged = l.lag.Answers+1, time.Since(l.pinged[0]), l.pinged[1:]
 	}
 }

@@ -23,7 +23,7 @@ type incoming struct {
 }
 
 // takeAppend gives an append to its replica, and waits for no sync.
-func (h *Host) takeAppend(ctx context.Context, peer NodeID, in *incoming) {
+func (h *Host) takeAppend(ctx context.Context, peer member, in *incoming) {
 	rep, err := h.admit(methodAppend, in.address, peer)
 	if err != nil {
 		return
@@ -64,8 +64,8 @@ func (rep *Replica) follow(leader int, q appendRequest) appendReply {
 }
 
 // awaitReply returns the reply once all that it vouches for is synced (promise 4).
-func (in *incoming) awaitReply(ctx context.Context, peer NodeID) appendReply {
-	if in.rep == nil || in.unsynced.Wait(ctx) != nil || !in.rep.remember() || in.rep.checkFence(in.from, peer) != nil {
+func (in *incoming) awaitReply(ctx context.Context, peer member) appendReply {
+	if in.rep == nil || in.unsynced.Wait(ctx) != nil || !in.rep.remember() || in.rep.checkCaller(methodAppend, in.from, peer) != nil {
 		return appendReply{outcome: refused}
 	}
 	return in.reply

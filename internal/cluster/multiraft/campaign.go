@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"maps"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -27,15 +28,19 @@ type voteTally struct {
 
 	mu      sync.Mutex
 	asked   map[int]unit.Instant // when each seat's newest vote was asked for
+	voters  lineup               // as it was when those were asked for
 	refused [topology.Voters]bool
 	won     bool
 }
 
-// count takes a vote that was asked for at the given time.
-func (t *voteTally) count(seat int, asked, now unit.Instant) {
+// count takes a vote that a process was asked for at the given time. It drops those of any that have since been replaced.
+func (t *voteTally) count(seat int, voter member, latest lineup, asked, now unit.Instant) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.asked[seat] = asked
+	t.asked[seat], t.voters[seat] = asked, voter
+	maps.DeleteFunc(t.asked, func(seat int, _ unit.Instant) bool {
+		return !t.won && t.voters[seat].generation < latest[seat].generation
+	})
 	votes := 0
 	if now >= t.ownFrom {
 		votes++
@@ -114,9 +119,10 @@ func (e *elector) lostToRival(s survey, above uint64) bool {
 // campaign calls an election, for a term above the given one and its own. A leader does so only if it has resigned.
 func (rep *Replica) campaign(above uint64) {
 	rep.drive(func(node raftNode) {
-		if above > rep.term() { // an answer that nobody asked for carries its term and nothing else
-			node.step((rep.seat+1)%topology.Voters, raftpb.MsgAppResp, above, &raftpb.Message{})
+		if rep.inDoubt() {
+			return
 		}
+		rep.raiseTerm(node, above)
 		if rep.replaceable() {
 			node.abdicate()
 		}
@@ -136,7 +142,10 @@ func (e *elector) solicit(seat int, q voteRequest) {
 		})
 	}
 	for again := true; again; again = clock.Sleep(tally.ctx, probeInterval) && rep.state() == raft.StateCandidate && rep.term() == q.term {
-		asked := rep.host.Clock.Now()
+		if !e.barrier.Load().allow(q) { // it has taken the census again
+			return
+		}
+		asked, voter := rep.host.Clock.Now(), rep.lineup()[seat]
 		vote, err := rep.askForVote(tally.ctx, seat, q)
 		if err != nil {
 			continue
@@ -146,7 +155,7 @@ func (e *elector) solicit(seat int, q voteRequest) {
 			show(vote)
 			return
 		}
-		tally.count(seat, asked, rep.host.Clock.Now())
+		tally.count(seat, voter, rep.lineup(), asked, rep.host.Clock.Now())
 	}
 	if tally.wonWith(seat) {
 		show(voteReply{q.term, true})

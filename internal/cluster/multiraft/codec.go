@@ -178,6 +178,7 @@ type peerStatus struct {
 	run               uint64
 	note              note
 	holders           holders
+	lineup            lineup
 }
 
 func (s peerStatus) encode() []byte {
@@ -186,7 +187,7 @@ func (s peerStatus) encode() []byte {
 		b = wire.Uint(b, node)
 	}
 	b = s.holders.append(s.note.append(wire.Fixed(wire.Uint(wire.Uint(b, s.move), s.leaver), s.run)))
-	return wire.Flags(b, s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected, s.whole)
+	return wire.Flags(s.lineup.append(b), s.passedCensus, s.leading, s.leaderless, s.electable, s.appliedSinceStart, s.resigned, s.badlyConnected, s.whole)
 }
 
 func decodePeerStatus(b []byte) (peerStatus, error) {
@@ -196,7 +197,7 @@ func decodePeerStatus(b []byte) (peerStatus, error) {
 		s.seats[i] = NodeID(r.UpTo(math.MaxUint16))
 	}
 	s.move, s.leaver = r.Uint(), NodeID(r.UpTo(math.MaxUint16))
-	s.run, s.note, s.holders = r.Fixed(), readNote(&r), readHolders(&r)
+	s.run, s.note, s.holders, s.lineup = r.Fixed(), readNote(&r), readHolders(&r), readLineup(&r)
 	r.Flags(&s.passedCensus, &s.leading, &s.leaderless, &s.electable, &s.appliedSinceStart, &s.resigned, &s.badlyConnected, &s.whole)
 	return s, r.End()
 }

@@ -91,6 +91,10 @@ func (rep *Replica) drive(input func(raftNode)) (answer *raftpb.Message) {
 		return nil
 	}
 	node := raftNode{c.node}
+	if rep.state() == raft.StateLeader && rep.inDoubt() {
+		node.abdicate()
+		rep.stepDown()
+	}
 	input(node)
 	status := node.BasicStatus()
 	rep.followRole(node, status)

@@ -27,6 +27,7 @@ func (e *elector) runElection() {
 	var surveyedTerm uint64 // the highest that any replica had before our last campaign
 	backOff, latest := yieldDelay, sighting{term: rep.term()}
 	for pause := probeInterval / 10; e.needsLeader(); pause = min(pause*3/2, probeInterval) {
+		e.reviewLapse()
 		e.reviewBarrier()
 		overdue, timeout := time.Now().After(lastResort), min(surveyTimeout+rep.slack(), voteTimeout)
 		if overdue {

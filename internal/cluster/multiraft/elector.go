@@ -22,6 +22,8 @@ type elector struct {
 
 	// barrier is nil until the census is over. It is set before the library starts.
 	barrier atomic.Pointer[voteBarrier]
+	// covered is the node's lapses when the last census began.
+	covered atomic.Pointer[lapses]
 	// decided is the operator's decision, until the replica has caught up.
 	decided atomic.Pointer[Decision]
 	// waiting says why the census is not over.
@@ -48,6 +50,7 @@ type waitReason struct {
 // census and an election begin with one.
 type survey struct {
 	self    int
+	inDoubt bool                         // the asker: see lapse.go
 	answers [topology.Voters]*peerStatus // by seat, the asker's included; nil where there is none
 }
 
@@ -57,7 +60,7 @@ func (e *elector) surveyPeers(timeout time.Duration, enough func(survey) bool) s
 	ctx, cancel := context.WithTimeout(rep.ctx, timeout)
 	defer cancel()
 	own := e.ownStatus()
-	s := survey{self: rep.seat}
+	s := survey{self: rep.seat, inDoubt: rep.inDoubt()}
 	s.answers[rep.seat] = &own
 	type answer struct {
 		seat   int
@@ -88,7 +91,7 @@ func (e *elector) askPeerStatus(ctx context.Context, seat int) *peerStatus {
 		return nil
 	}
 	status, err := decodePeerStatus(reply)
-	if err != nil {
+	if err != nil || e.rep.host.hearOf(status.lineup[:]...) != nil {
 		return nil
 	}
 	return &status
@@ -102,6 +105,9 @@ func (rep *Replica) servePeerStatus(_ context.Context, from int, r *wire.Reader)
 	status.electable = status.electable && !rep.elector.abstains.Load()
 	status.pledge = rep.testimony.show(from, run)
 	rep.notebook.hearFrom(from, run)
+	if !rep.remember() { // the asker's process, so that this replica's next run refuses earlier ones too
+		return nil, errNotReady
+	}
 	return status.encode(), r.End()
 }
 
@@ -126,12 +132,16 @@ func (e *elector) ownStatus() peerStatus {
 	}
 	s.run = e.run
 	s.note, s.holders = rep.readNotebook() // last, so that a replica which has passed shows no older run's
+	s.lineup = rep.lineup()
+	if rep.inDoubt() {
+		s.leading, s.electable, s.passedCensus, s.note = false, false, !rep.lostTime(), note{}
+	}
 	return s
 }
 
 func (e *elector) needsLeader() bool {
 	r := e.rep.host.currentRoute(e.rep.id)
-	return !r.live || r.ousted
+	return !r.live || r.ousted || e.rep.inDoubt()
 }
 
 // whyLeaderless explains to an operator why a replica that has passed its census has no leader.

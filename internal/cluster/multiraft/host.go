@@ -24,6 +24,8 @@ type Host struct {
 	Config
 	self   NodeID
 	limits limits
+	roster *roster
+	vigil  vigil
 
 	ctx                   context.Context
 	stop                  context.CancelFunc
@@ -79,6 +81,9 @@ func newHost(cfg Config, l limits) *Host {
 	if cfg.Slack == nil {
 		cfg.Slack = func(NodeID) time.Duration { return 0 }
 	}
+	if cfg.LostTime == nil {
+		cfg.LostTime = func() uint64 { return 0 }
+	}
 	if cfg.Crowded == nil {
 		cfg.Crowded = func() bool { return false }
 	}
@@ -89,8 +94,9 @@ func newHost(cfg Config, l limits) *Host {
 		Config: cfg, self: cfg.Mesh.Self(), limits: l, savingHistory: make(chan struct{}, 1),
 		rollCallDue: make(chan struct{}, 1), openingWAL: make(chan struct{}, 1), lines: map[NodeID]*line{}, exports: exports{open: map[uint64]export{}},
 		replicas: map[GroupID]*Replica{}, peers: map[NodeID]*peer{}, routes: map[GroupID]*route{}, divergences: map[GroupID]Divergence{},
-		unopened: map[GroupID]int{},
+		unopened: map[GroupID]int{}, roster: newRoster(cfg.Mesh.Self(), cfg.Clock.Wall()),
 	}
+	h.vigil.awakeAt.Store(int64(h.Clock.Now()))
 	layout := h.Topology()
 	for _, id := range layout.Held(h.self) {
 		h.unopened[id] = layout.SeatOf(id, h.self)

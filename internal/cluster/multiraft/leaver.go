@@ -120,7 +120,7 @@ func (rep *Replica) giveEstate(ctx context.Context, q heirsRequest) ([]byte, err
 	rep.dropNote()
 	p := w.promise.Load()
 	// A pledge would bind an heir that took no census, which could not take it back.
-	entitled := q.want == wantDisk || p != nil && p.move == q.move && p.run == q.run && rep.bond.Load() == nil
+	entitled := q.want == wantDisk || p != nil && p.move == q.move && p.run == q.run && rep.bond.Load() == nil && !rep.inDoubt()
 	if !entitled || rep.halted.Load() != nil || rep.store.Last().Index == 0 {
 		return nil, nil
 	}

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 type line struct {
 	host *Host
 	peer NodeID
-	run  uint64 // tells these calls from those before a restart
 	wake chan struct{}
 
 	mu       sync.Mutex
@@ -27,7 +25,7 @@ type line struct {
 	inFlight int
 	large    map[uint64]largeCall // those in flight, by their numbers
 
-	peersRun   uint64
+	peersRun   generation    // tells its calls from those before a restart
 	taken      uint64        // the number of the peer's last call that was taken in
 	takenRises chan struct{} // nil if nobody waits
 }
@@ -48,7 +46,7 @@ func (h *Host) lineTo(peer NodeID) *line {
 	h.linesMu.Lock()
 	defer h.linesMu.Unlock()
 	if h.lines[peer] == nil && h.ctx.Err() == nil {
-		l := &line{host: h, peer: peer, run: rand.Uint64(), wake: make(chan struct{}, 1), large: make(map[uint64]largeCall)}
+		l := &line{host: h, peer: peer, wake: make(chan struct{}, 1), large: make(map[uint64]largeCall)}
 		h.lines[peer] = l
 		h.work.Go(func() {
 			overlap.Run(h.ctx, l.wake, overlap.Limits{Running: maxCallsInFlight, Gap: maxCallGap}, l.begin)
@@ -121,7 +119,9 @@ func (l *line) begin() func() {
 		l.large[number] = largeCall{time.Now(), batch}
 	}
 	return func() {
-		l.call(number, wire.Flags(wire.Uint(wire.Fixed(make([]byte, 0, size), l.run), number), follows), batch)
+		from, to := l.host.roster.of(l.host.self).generation, l.host.roster.of(l.peer).generation
+		ends := wire.Fixed(wire.Fixed(make([]byte, 0, size), uint64(from)), uint64(to))
+		l.call(number, wire.Flags(wire.Uint(ends, number), follows), batch)
 	}
 }
 
@@ -159,13 +159,17 @@ func (l *line) call(number uint64, request []byte, batch []outgoing) {
 
 func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
-	run, number, follows := r.Fixed(), r.Uint(), false
+	caller, called := member{peer, generation(r.Fixed())}, member{h.self, generation(r.Fixed())}
+	run, number, follows := caller.generation, r.Uint(), false
 	r.Flags(&follows)
 	var batch []incoming
 	for r.More() {
 		batch = append(batch, incoming{address: readAddress(&r), appendRequest: readAppendRequest(&r), omitted: r.Bytes()})
 	}
 	if err := r.End(); err != nil {
+		return nil, err
+	}
+	if err := h.hearOf(caller, called); err != nil {
 		return nil, err
 	}
 	l := h.lineTo(peer)
@@ -176,17 +180,17 @@ func (h *Host) serveAppends(ctx context.Context, peer NodeID, request []byte) (r
 		l.awaitTaken(ctx, run, number-1)
 	}
 	for i := range batch {
-		h.takeAppend(ctx, peer, &batch[i])
+		h.takeAppend(ctx, caller, &batch[i])
 	}
 	l.noteTaken(run, number)
 	for _, in := range batch {
-		reply = in.awaitReply(ctx, peer).append(reply)
+		reply = in.awaitReply(ctx, caller).append(reply)
 	}
 	return reply, nil
 }
 
 // awaitTaken waits for an earlier call, but not for long, as it may have been lost.
-func (l *line) awaitTaken(ctx context.Context, run, number uint64) {
+func (l *line) awaitTaken(ctx context.Context, run generation, number uint64) {
 	for deadline := time.Now().Add(reorderTimeout + l.host.Slack(l.peer)); ; {
 		l.mu.Lock()
 		if l.peersRun == run && l.taken >= number {
@@ -208,7 +212,7 @@ func (l *line) awaitTaken(ctx context.Context, run, number uint64) {
 	}
 }
 
-func (l *line) noteTaken(run, number uint64) {
+func (l *line) noteTaken(run generation, number uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if number > l.taken || run != l.peersRun {

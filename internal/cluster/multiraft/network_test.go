@@ -96,12 +96,13 @@ type handler = func(context.Context, NodeID, []byte) ([]byte, error)
 
 // A port is one process's Mesh.
 type port struct {
-	net      *network
-	id       NodeID
-	alive    context.Context
-	die      context.CancelFunc
-	handlers map[string]handler
-	onReset  func(NodeID)
+	net       *network
+	id        NodeID
+	alive     context.Context
+	die       context.CancelFunc
+	handlers  map[string]handler
+	onReset   func(NodeID)
+	unplugged atomic.Bool
 }
 
 func (n *network) newPort(id NodeID) *port {
@@ -128,7 +129,7 @@ func (p *port) Lag(to NodeID) laggard.Link {
 
 func (p *port) Call(ctx context.Context, to NodeID, method string, req []byte) ([]byte, error) {
 	peer := p.net.port(to)
-	if peer == nil || p.alive.Err() != nil {
+	if peer == nil || p.alive.Err() != nil || p.unplugged.Load() || peer.unplugged.Load() {
 		return nil, errReset
 	}
 	if to == p.id {

@@ -86,10 +86,11 @@ func (rep *Replica) readNotebook() (note, holders) {
 	defer k.mu.Unlock()
 	if !k.note.exists() && rep.host.Locker != nil {
 		r := wire.NewReader(rep.host.Locker.Note(rep.id))
-		birth, seat, found, known := r.Uint(), r.Uint(), readNote(&r), readHolders(&r)
+		birth, seat, found, known, processes := r.Uint(), r.Uint(), readNote(&r), readHolders(&r), readLineup(&r)
 		if r.End() == nil && birth == rep.birth && seat == uint64(rep.seat) {
 			k.note = found
 			k.inherit(known)
+			rep.host.roster.learn(processes[:]) // if one has replaced this process, peers say so
 			rep.saveNotebook()
 		}
 	}
@@ -110,7 +111,7 @@ func (rep *Replica) saveNotebook() {
 	k := &rep.notebook
 	var b []byte
 	if k.note.exists() {
-		b = k.holders.append(k.note.append(wire.Uint(wire.Uint(make([]byte, 0, 192), rep.birth), rep.seat)))
+		b = rep.lineup().append(k.holders.append(k.note.append(wire.Uint(wire.Uint(make([]byte, 0, 256), rep.birth), rep.seat))))
 	}
 	if rep.host.Locker == nil || b != nil && slices.Equal(b, k.saved) {
 		return
@@ -132,6 +133,8 @@ func (rep *Replica) remember() bool {
 		if b := rep.bond.Load(); b != nil {
 			copy(k.note.witnesses[:], b.witnesses)
 		}
+	}
+	if k.note.exists() {
 		rep.saveNotebook()
 	}
 	return rep.ctx.Err() == nil
@@ -211,6 +214,9 @@ func (e *elector) claim(s survey, barrier *voteBarrier) *voteBarrier {
 	rep := e.rep
 	if barrier == nil || rep.started() {
 		return barrier
+	}
+	if !rep.host.roster.settle(s.answers[s.self].lineup[s.self]) { // or some may have answered an earlier process since
+		return nil
 	}
 	var claimed holders
 	claimed[s.self] = e.run
@@ -307,7 +313,7 @@ func (k *notebook) isToBeTold(seat int, now uint64) bool {
 func (h *Host) repeatClaims() {
 	for _, rep := range h.openReplicas() {
 		for seat, node := range rep.seats() {
-			if seat == rep.seat || !rep.started() || !rep.notebook.isToBeTold(seat, h.ticks.Load()) || !h.reaches(node) || !rep.enter() {
+			if seat == rep.seat || !rep.started() || rep.inDoubt() || !rep.notebook.isToBeTold(seat, h.ticks.Load()) || !h.reaches(node) || !rep.enter() {
 				continue
 			}
 			go func() {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -57,7 +58,7 @@ func (h *Host) checkPledges() {
 		return
 	}
 	for _, rep := range h.openReplicas() {
-		if !rep.started() || rep.bond.Load() != nil {
+		if !rep.started() || rep.inDoubt() || rep.bond.Load() != nil {
 			continue
 		}
 		if witnesses := h.recentPeers(rep.seats()); len(witnesses) == maxFaults && h.reaches(witnesses[0]) && h.reaches(witnesses[1]) && rep.enter() {
@@ -117,6 +118,9 @@ func (rep *Replica) renewPledge(b *bond, id uint64, tokens map[NodeID]uint64) bo
 	holders := 0
 	for _, witness := range b.witnesses {
 		for range 2 { // the first may only fetch a token
+			if rep.inDoubt() { // what the witnesses hold may be all that it can go by
+				return b.held.Load()
+			}
 			// This is read after the token was given, so it covers all that the witness's earlier runs sent.
 			p := pledge{id, voteBarrier{rep.term(), raftstore.Later(rep.store.Last(), rep.elector.barrier.Load().last)}}
 			next, held, err := rep.tellWitness(witness, tokens[witness], p)
@@ -179,7 +183,13 @@ func (rep *Replica) servePledge(_ context.Context, from int, r *wire.Reader) ([]
 	return wire.Flags(wire.Fixed(nil, t.seats[from].token), p.id != 0), nil
 }
 
-// show returns the pledge that a run of a seat inherits, if any.
+func (t *testimony) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.seats = [topology.Voters]witnessed{}
+}
+
+// show returns the pledge that a run of a seat inherits, if any. One that is in doubt goes by its own.
 func (t *testimony) show(seat int, run uint64) pledge {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -187,7 +197,7 @@ func (t *testimony) show(seat int, run uint64) pledge {
 	if run != w.run && w.heir == 0 {
 		w.heir, w.token = run, 0
 	}
-	if run != w.heir {
+	if run != cmp.Or(w.heir, w.run) {
 		return pledge{}
 	}
 	return w.pledge

@@ -96,6 +96,7 @@ func (h *Host) runTicker() {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
+		h.checkLapses()
 		h.checkDisk()
 		h.checkLinks()
 		h.probePeers()
@@ -182,7 +183,7 @@ func (h *Host) runProbes(ctx context.Context, id NodeID, p *peer) {
 			return
 		}
 		h.mu.Lock()
-		request := wire.Flags(nil, p.hasNews)
+		request := wire.Flags(wire.Fixed(nil, h.roster.digest()), p.hasNews)
 		for _, node := range p.doubted {
 			request = wire.Uint(request, node)
 		}
@@ -224,6 +225,7 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 		return probeReply{}, cmp.Or(context.Cause(ctx), err)
 	}
 	r := wire.NewReader(reply)
+	members := wire.ReadList(&r, readMember)
 	answer := probeReply{claims: claims{}, lag: time.Duration(r.Uint()), word: laggard.ReadWord(&r), figures: readFigures(&r)}
 	answer.reach = int(r.UpTo(math.MaxUint16))
 	answer.steadyReach = int(r.UpTo(math.MaxUint16))
@@ -234,12 +236,16 @@ func (h *Host) probe(ctx context.Context, id NodeID, request []byte) (probeReply
 			answer.claims[group] = term
 		}
 	}
-	return answer, r.End()
+	if err := r.End(); err != nil {
+		return answer, err
+	}
+	return answer, h.hearOf(members...)
 }
 
 func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []byte, err error) {
 	var news bool
 	r := wire.NewReader(req)
+	digest := r.Fixed()
 	r.Flags(&news)
 	if news {
 		h.probeNow(from)
@@ -247,7 +253,7 @@ func (h *Host) serveProbe(_ context.Context, from NodeID, req []byte) (reply []b
 	for r.More() {
 		h.probeNow(NodeID(r.UpTo(math.MaxUint16)))
 	}
-	reply = wire.Uint(nil, h.disk.lag())
+	reply = wire.Uint(wire.List(nil, h.roster.newsFor(digest), appendMember), h.disk.lag())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reply = h.figures.load().append(h.gauge.Word().Append(reply))

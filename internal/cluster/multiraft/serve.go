@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -13,11 +14,15 @@ var errNoSeat = errors.New("this node holds no such seat")
 func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Context, from int, r *wire.Reader) ([]byte, error)) {
 	h.Mesh.Handle(method, func(ctx context.Context, node NodeID, req []byte) ([]byte, error) {
 		r := wire.NewReader(req)
-		e := readAddress(&r)
+		e, theirs := readAddress(&r), readLineup(&r)
 		if r.Failed() {
 			return nil, errNoSeat
 		}
-		rep, err := h.admit(method, e, node)
+		if err := h.checkLineup(method, theirs); err != nil {
+			return nil, err
+		}
+		caller := member{node, theirs[e.from].generation}
+		rep, err := h.admit(method, e, caller)
 		if err != nil {
 			return nil, err
 		}
@@ -30,19 +35,19 @@ func (h *Host) serve(method string, handle func(rep *Replica, ctx context.Contex
 		}
 		reply, err := handle(rep, ctx, e.from, &r)
 		if err == nil {
-			err = rep.checkCaller(method, e.from, node)
+			err = cmp.Or(rep.checkCaller(method, e.from, caller), h.checkLineup(method, theirs))
 		}
 		return reply, err
 	})
 }
 
 // admit returns the replica that a node's message is for. The caller must call its work.Done.
-func (h *Host) admit(method string, e address, node NodeID) (*Replica, error) {
+func (h *Host) admit(method string, e address, caller member) (*Replica, error) {
 	rep := h.Replica(e.group)
 	if rep == nil || rep.birth != e.birth || rep.seat != e.to || e.from == e.to {
 		return nil, errNoSeat
 	}
-	if err := rep.checkCaller(method, e.from, node); err != nil {
+	if err := rep.checkCaller(method, e.from, caller); err != nil {
 		return nil, err
 	}
 	if !rep.enter() {

@@ -43,6 +43,8 @@ func (rep *Replica) Status() Status {
 		w = &waitReason{reason: fmt.Sprintf("it cannot apply entry %d: %s", s.Halt.Index, s.Halt.Cause)}
 	case s.Hung:
 		w = &waitReason{reason: "it has hung while taking a snapshot, and applies nothing"}
+	case rep.inDoubt():
+		w = rep.elector.whyInDoubt()
 	case s.Phase == Census:
 		w = cmp.Or(rep.elector.waiting.Load(), &waitReason{reason: "it is starting"})
 	case nobody(s.Leader):
@@ -66,6 +68,8 @@ func (rep *Replica) phase() Phase {
 		return Census
 	case rep.halted.Load() != nil:
 		return Halted
+	case rep.inDoubt():
+		return Census
 	case rep.state() == raft.StateLeader:
 		return Leader
 	case rep.state() == raft.StateCandidate:

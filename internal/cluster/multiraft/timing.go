@@ -15,6 +15,7 @@ const (
 	voteTimeout = time.Second
 	// quietStartDelay is how long a replica stays silent at its start. It outlasts any vote
 	// that the replica gave before it crashed, even if the clocks' rates differ by a tenth.
+	// So a node that stands still for longer may have been replaced meanwhile.
 	quietStartDelay = voteTimeout * 11 / 10
 
 	// censusTimeout bounds one round of the census, and censusRetryDelay separates two.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -29,10 +30,10 @@ var (
 // if the same node still holds it, and this replica has not been silenced.
 func (rep *Replica) call(ctx context.Context, to int, method string, body func([]byte) []byte) ([]byte, error) {
 	node := rep.seats()[to]
-	if err := rep.checkFence(to, node); err != nil {
+	if err := cmp.Or(rep.checkFence(to, node), rep.checkDoubt(method)); err != nil {
 		return nil, err
 	}
-	request := body(rep.addressOf(to).append(nil))
+	request := body(rep.lineup().append(rep.addressOf(to).append(nil)))
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+transferTime(len(request)))
 	defer cancel()
 	reply, err := rep.host.Mesh.Call(ctx, node, method, request)
@@ -60,11 +61,14 @@ func (rep *Replica) checkFence(seat int, node NodeID) error {
 
 // checkCaller is checkFence for a call that has come in. Any seat may use the replica as a witness, whatever
 // that has pledged itself. Otherwise seats that had pledged in a ring could never take their pledges back.
-func (rep *Replica) checkCaller(method string, seat int, node NodeID) error {
-	if err := rep.checkFence(seat, node); method != methodPledge || !errors.Is(err, errShunned) {
+func (rep *Replica) checkCaller(method string, seat int, caller member) error {
+	if rep.host.roster.isBehind(caller) {
+		return errEarlierProcess
+	}
+	if err := rep.checkFence(seat, caller.node); err != nil && (method != methodPledge || !errors.Is(err, errShunned)) {
 		return err
 	}
-	return nil
+	return rep.checkDoubt(method)
 }
 
 func (rep *Replica) addressOf(seat int) address {

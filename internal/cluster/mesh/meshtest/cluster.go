@@ -11,12 +11,13 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/unit"
 )
 
 // A Clock is the runtime's clock, with a wall clock that can be made to jump.
 type Clock struct {
 	clock.Runtime
-	offset atomic.Int64
+	offset, lost atomic.Int64
 }
 
 // NewClock returns a clock that is right.
@@ -24,6 +25,12 @@ func NewClock() *Clock { return &Clock{Runtime: clock.NewRuntime()} }
 
 // Jump moves the wall clock.
 func (c *Clock) Jump(by time.Duration) { c.offset.Add(int64(by)) }
+
+// Lose puts the monotonic clock back, as a snapshot does.
+func (c *Clock) Lose(d time.Duration) { c.lost.Add(int64(d)) }
+
+// Now implements clock.Clock.
+func (c *Clock) Now() unit.Instant { return c.Runtime.Now() - unit.Instant(c.lost.Load()) }
 
 // Wall implements clock.Clock.
 func (c *Clock) Wall() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
