@@ -14,9 +14,10 @@ type Reading struct {
 // A NodeClock answers a live meter that reads a node's clock.
 type NodeClock struct {
 	Reading
-	Nodes   []string `json:"nodes" doc:"The API address of each node whose clock the meter should read."`
-	Trigger float64  `json:"trigger_hz" doc:"An event is a dip that reaches this."`
-	Timed   Seconds  `json:"timed_s,omitempty" doc:"The longest that a timed response may make an event outlast its dip."`
+	Nodes   []string          `json:"nodes" doc:"The API address of each node whose clock the meter should read."`
+	Moved   map[string]string `json:"moved,omitempty" doc:"Where to dial the nodes that no longer answer at those addresses, by those addresses."`
+	Trigger float64           `json:"trigger_hz" doc:"An event is a dip that reaches this."`
+	Timed   Seconds           `json:"timed_s,omitempty" doc:"The longest that a timed response may make an event outlast its dip."`
 }
 
 // A Trip is a round trip in which a live meter read a node's clock.

@@ -62,16 +62,10 @@ func NewWithDialer(p Profile, dial Dialer) (*Client, error) {
 	if len(p.Nodes) == 0 {
 		return nil, errors.New("the profile names no nodes: list their API addresses under nodes")
 	}
-	finder := &finder{dial: dial}
-	transport := &http.Transport{
-		DialContext:         finder.find,
-		TLSClientConfig:     &tls.Config{RootCAs: roots, ServerName: p.ServerName, MinVersion: tls.VersionTLS13},
-		TLSHandshakeTimeout: connectTimeout,
-		MaxIdleConnsPerHost: 8,
-		IdleConnTimeout:     time.Minute,
-	}
+	finder := &finder{dial: dial, tls: &tls.Config{RootCAs: roots, ServerName: p.ServerName, MinVersion: tls.VersionTLS13}}
+	transport := &http.Transport{DialTLSContext: finder.find, MaxIdleConnsPerHost: 8, IdleConnTimeout: time.Minute}
 	if p.Authority != nil {
-		transport.TLSClientConfig.Certificates = []tls.Certificate{*p.Authority}
+		finder.tls.Certificates = []tls.Certificate{*p.Authority}
 	}
 	web := &http.Client{Transport: &deadlineTransport{Transport: transport, finder: finder}, CheckRedirect: finder.checkRedirect}
 	return &Client{nodes: p.Nodes, token: p.Token, anchor: p.Anchor, http: web, signingKey: p.SigningKey}, nil

@@ -60,11 +60,21 @@ func (r *ClockReader) Read(ctx context.Context, now func() time.Time) (trips []a
 		}
 		answered = append(answered, nodes[i])
 		if trips = append(trips, trip); len(trips) <= maxListers {
-			listed = append(listed, answers[i].Nodes[:min(len(answers[i].Nodes), maxListed)]...)
+			for _, address := range answers[i].Nodes[:min(len(answers[i].Nodes), maxListed)] {
+				listed = append(listed, address)
+				r.client.noteMove(address, answers[i].Moved[address])
+			}
 		}
 	}
 	if len(listed) > 0 {
-		known := slices.DeleteFunc(r.listed, func(address string) bool { return !slices.Contains(listed, address) })
+		var known []string
+		for _, address := range r.listed {
+			if slices.Contains(listed, address) {
+				known = append(known, address)
+			} else {
+				r.client.forgetMove(address)
+			}
+		}
 		r.listed = withoutRepeats(append(known, listed...))
 	}
 	r.noteSuccessors(answered)

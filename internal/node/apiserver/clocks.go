@@ -28,8 +28,13 @@ func (s *Server) readClock(context.Context, *struct{}) (*body[api.NodeClock], er
 	answer := api.NodeClock{Reading: api.Reading{Clock: strconv.FormatUint(clocks.Clock, 16), Millis: int64(timeline.MillisOf(clocks.At))}}
 	answer.Trigger = s.side().Hz(s.cfg.FleetConfig().Band().Trigger())
 	answer.Timed = api.InSeconds(s.cfg.FleetConfig().Widest().Timed)
+	moved := s.cfg.Moved()
+	answer.Moved = map[string]string{}
 	for _, node := range s.cfg.FleetConfig().Topology.Members() {
 		answer.Nodes = append(answer.Nodes, node.API)
+		if site, found := moved[node.ID]; found && site.API != node.API {
+			answer.Moved[node.API] = site.API
+		}
 	}
 	return reply(answer, nil)
 }

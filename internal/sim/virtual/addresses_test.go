@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -91,4 +93,36 @@ func TestTheAuthorityReachesALeaderThatHasMoved(t *testing.T) {
 	}
 	s := restarting("moved-leader")
 	play(t, s, crash, at(6*time.Second), moveLeader, add(5, ""), at(s.Duration-time.Second)).demandNoLapse(t)
+}
+
+// Without a reading of a leader's clock, no report that it saves can be placed.
+func TestTheMeterReadsTheClocksOfNodesThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	readsAll := func(o *operator) error {
+		reader := o.client.ClockReader()
+		return o.insist(10*time.Second, func() error {
+			if trips := reader.Read(o.ctx, time.Now); len(trips) != len(o.machines) {
+				return fmt.Errorf("the meter reads only %v", trips)
+			}
+			return nil
+		})
+	}
+	play(t, restarting("moved-clocks"), crash, at(6*time.Second), on(moveTo(11, start), 0, 3), readsAll)
+}
+
+func TestTheAuthorityReachesNodesThatHaveSwappedAddresses(t *testing.T) {
+	t.Parallel()
+	swap := func(o *operator) error {
+		a, b := o.machines[0], o.machines[1]
+		a.stop()
+		b.stop()
+		a.bind, b.bind = netip.MustParseAddrPort(b.site().Mesh).Addr().String(), netip.MustParseAddrPort(a.site().Mesh).Addr().String()
+		return errors.Join(a.Start(), b.Start())
+	}
+	callsBoth := func(o *operator) error {
+		_, first := o.client.At(0).Cluster(o.ctx)
+		_, second := o.client.At(1).Cluster(o.ctx)
+		return errors.Join(first, second)
+	}
+	play(t, restarting("swapped"), crash, at(6*time.Second), swap, pass(5*time.Second), movedNodes(2), callsBoth)
 }
