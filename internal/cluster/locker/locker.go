@@ -37,6 +37,8 @@ type Mesh interface {
 	Reachable(topology.NodeID) bool
 	// Ahead names a peer's monotonic clock, and says how far that is ahead of this node's, if it has been heard in this run.
 	Ahead(topology.NodeID) (clockID uint64, by time.Duration, heard bool)
+	// WallAhead says how far a peer's wall clock is ahead of this node's monotonic one.
+	WallAhead(topology.NodeID) time.Duration
 }
 
 // Config is what a Locker needs.
@@ -134,7 +136,7 @@ func (l *Locker) Note(group topology.GroupID) []byte {
 func (l *Locker) Keep(group topology.GroupID, note []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.doubted != nil {
+	if l.doubted != nil && note != nil { // a new note cannot share the file with ones that may be from a snapshot
 		if err := l.dropAll(); err != nil {
 			return err
 		}

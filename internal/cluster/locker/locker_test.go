@@ -3,6 +3,7 @@ package locker
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"prearm/api/topology"
 	"prearm/internal/cluster/mesh/meshtest"
 	"prearm/internal/cluster/raftstore"
+	"prearm/protocol/wire"
 )
 
 // A rig is five nodes' lockers. The histories that need a whole group are in package multiraft.
@@ -75,6 +77,47 @@ func TestAFileFromAnotherBootIsNotRead(t *testing.T) {
 		r.configs[1].Boot = []byte("second")
 		r.comesBackWith("")
 	})
+}
+
+// A node that starts drops each group in which it has no seat, before it has heard any peer's clock.
+func TestDestroyingOneNoteAtAStartSparesTheOthers(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.keep("kept")
+		r.lockers[1].Close()
+		l, err := Open(*r.configs[1])
+		if err != nil || l.Keep(8, nil) != nil {
+			t.Fatal("it did not start", err)
+		}
+		r.lockers[1] = l
+		r.comesBackWith("kept")
+	})
+}
+
+func TestPeersThatHaveRebootedVouchByTheirWallClocks(t *testing.T) {
+	for lost, want := range map[time.Duration]string{0: "kept", 2 * time.Second: ""} {
+		inRig(t, func(r *rig) {
+			r.keep("kept")
+			r.lockers[1].Close()
+			r.Kill(1)
+			for _, id := range []topology.NodeID{2, 3, 4, 5} {
+				r.Kill(id)
+				r.Start(id)
+			}
+			time.Sleep(time.Minute)
+			r.Clock(1).Lose(lost)
+			r.configs[1].Mesh = r.Start(1)
+			r.comesBackWith(want)
+		})
+	}
+}
+
+func TestTheLongestRecordsFitTheirSlots(t *testing.T) {
+	const framing, century = 2 + 8, 100 * 365 * 24 * time.Hour
+	readings := wire.List(nil, slices.Repeat([]reading{{math.MaxUint16, 1, century, century}}, maxReadings), appendReading)
+	note := appendItem(nil, item{key{math.MaxUint16, math.MaxUint16}, math.MaxUint64, make([]byte, MaxNote)})
+	if max(len(readings), len(note))+framing > slotSize {
+		t.Errorf("they take %d and %d bytes", len(readings), len(note))
+	}
 }
 
 func TestAFileThatFailsLeavesNoOlderNote(t *testing.T) {

@@ -18,12 +18,13 @@ import (
 
 // A virtual machine that is put back to a snapshot gets its memory back too, and with it notes that are as old as its
 // disk. But its clock has then lost time. So the file also says how peers' clocks stood against this machine's, and its
-// notes are trusted only once two of those still stand so, and none has gained.
+// notes are trusted only once two of those still stand so, and none has gained. A peer that has rebooted has a new monotonic
+// clock, so its wall clock speaks for it. That may be set, so it never counts as having gained.
 
 const (
 	// The file is a row of slots, so that a process which is killed never leaves half of one. The first is for the clocks.
 	slotSize    = 256
-	maxReadings = 10
+	maxReadings = 9
 	// maxSlip is less than any run needs to give its first vote.
 	maxSlip = time.Second
 )
@@ -32,6 +33,7 @@ type reading struct {
 	peer    topology.NodeID
 	clockID uint64
 	ahead   time.Duration
+	wall    time.Duration // the same for its wall clock
 }
 
 // A memory is the file in the machine's memory.
@@ -95,11 +97,11 @@ func readItem(r *wire.Reader) item {
 }
 
 func appendReading(b []byte, c reading) []byte {
-	return wire.Int(wire.Fixed(wire.Uint(b, c.peer), c.clockID), c.ahead)
+	return wire.Int(wire.Int(wire.Fixed(wire.Uint(b, c.peer), c.clockID), c.ahead.Milliseconds()), c.wall.Milliseconds())
 }
 
 func readReading(r *wire.Reader) reading {
-	return reading{topology.NodeID(r.UpTo(math.MaxUint16)), r.Fixed(), time.Duration(r.Int())}
+	return reading{topology.NodeID(r.UpTo(math.MaxUint16)), r.Fixed(), time.Duration(r.Int()) * time.Millisecond, time.Duration(r.Int()) * time.Millisecond}
 }
 
 // recall opens the file, and takes up its notes, in doubt.
@@ -168,7 +170,7 @@ func (l *Locker) compareClocks() {
 	var now []reading
 	for _, peer := range l.peers() {
 		if id, ahead, heard := l.cfg.Mesh.Ahead(peer); heard && l.cfg.Mesh.Reachable(peer) {
-			now = append(now, reading{peer, id, ahead})
+			now = append(now, reading{peer, id, ahead, l.cfg.Mesh.WallAhead(peer)})
 		}
 	}
 	l.mu.Lock()
@@ -202,7 +204,11 @@ func slip(then, now []reading) (steady int, gained time.Duration) {
 	for _, old := range then {
 		for _, c := range now {
 			switch by := c.ahead - old.ahead; {
-			case c.peer != old.peer || c.clockID != old.clockID:
+			case c.peer != old.peer:
+			case c.clockID != old.clockID:
+				if (c.wall - old.wall).Abs() <= maxSlip {
+					steady++
+				}
 			case by > maxSlip:
 				gained = max(gained, by)
 			case by >= -maxSlip:

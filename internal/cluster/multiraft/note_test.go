@@ -50,6 +50,13 @@ func (m lockerMesh) Ahead(id NodeID) (uint64, time.Duration, bool) {
 	return peer.boot.id, own.boot.lost - peer.boot.lost, true
 }
 
+func (m lockerMesh) WallAhead(NodeID) time.Duration {
+	if own := m.c.node(m.id); own != nil {
+		return own.boot.lost
+	}
+	return 0
+}
+
 func (c *cluster) openLocker(p *process, disk vfs.FS, layout func() topology.Topology) (err error) {
 	c.mu.Lock()
 	if p.boot = c.boots[p.port.id]; p.boot.memory == nil {

@@ -132,3 +132,20 @@ func TestALossIsAcceptedAgainWhenOnlyAGivenUpDiskIsLeft(t *testing.T) {
 		}
 	})
 }
+
+// Node 5 leaves its note with node 1, though its machine stays up.
+func TestACleanStopIsAsSafeAsACrash(t *testing.T) {
+	if known.Bug(t, "N3002", "three sound nodes save nothing") {
+		return
+	}
+	inCluster(t, roomy, func(c *cluster) {
+		c.settle()
+		time.Sleep(time.Second)
+		c.stop(5)
+		c.kill(1, 2)
+		c.start(5)
+		if !c.save(3, 10*time.Second) {
+			t.Error("three sound nodes save nothing")
+		}
+	})
+}
