@@ -60,5 +60,5 @@ wait for the dead one, where plain Raft would go on: that cannot be told from tw
 A waiting seat's status names the node and the reason. The operator may declare a node stopped (safe while stopped and damaged number
 two at most) or accept a loss. No timer does so, because a paused leader may still hold old acknowledgements.
 
-**Not covered.** Three lost disks, of which some are old copies that show no damage, can lose data unnoticed. We assume honest syncs, clock
-rates within a tenth of each other, and one process for each node.
+**Not covered.** Three lost disks, of which some are old copies that show no damage, can lose data unnoticed. We assume honest syncs, and clock
+rates within a tenth of each other. A second process of a node, and a resumed one, have [their own page](one-run-votes.md).

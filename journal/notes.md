@@ -27,7 +27,7 @@ They are in `multiraft/note.go` and package `locker`.
 3. **Each run claims its seat** from all who answered its census, before it takes part, and from the rest later. Notes record those claims.
 4. **A note counts only if two trusted peers name one of its runs as the holder.** A peer is trusted if it is past its census, or its own note counts. So three that restart together vouch for each other.
 5. A note is void if its disk has had a start since. Starts are counted on the disk.
-6. Notes in the machine's memory are void if its clock has lost over a second against a peer's, and are used only once two peers' clocks agree.
+6. Notes in the machine's memory are void if its clock has lost over a second against a peer's, and are used only once two peers' clocks agree. A peer that has rebooted [shows its wall clock](bugs/N3001-notes-were-doubted-once-peers-had-rebooted.md).
 7. A census that relies on peers with no trusted note claims their seats for them too.
 8. A note that was written under a pledge needs both witnesses among its vouchers.
 
@@ -80,7 +80,7 @@ All of these fell to an argument, and were not built.
 
 Nodes that stop together [choose different peers](bugs/N1900-one-peer-held-two-nodes-notes.md).
 
-**Not covered.** A machine that is resumed from a snapshot of a *running* node has not restarted, and takes no census, as before. Rule 6 assumes that a snapshot brings the monotonic clock back with the memory.
+**Not covered.** A machine that is resumed from a snapshot of a *running* node has not restarted: see [one run votes](one-run-votes.md). Rule 6 assumes that a snapshot brings the monotonic clock back with the memory.
 If a hypervisor advances that clock, rules 3 and 4 are all that is left: they miss a snapshot of a running node that is put back and killed at once. We tried no real hypervisor.
 A node whose whole disk is empty still needs three peers for its fleet config, so with two down it waits.
 
