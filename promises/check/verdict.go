@@ -99,7 +99,7 @@ func (v *verdict) table() string {
 
 // rules gives the first line of PROMISES.md that each rule of the two checkers stands for.
 var rules = map[string]int{
-	"act": 1, "lease": 2, "owner": 6, "handback": 7, "capacity": 8, "version": 10, "overshoot": 12, "power": 12, "endurance": 12, "region": 13, "reserve": 15, "saved": 20,
+	"act": 1, "lease": 2, "owner": 6, "handback": 7, "capacity": 8, "version": 10, "overshoot": 12, "confirmed": 12, "power": 12, "endurance": 12, "region": 13, "reserve": 15, "saved": 20,
 	"settlement": 25, "energy": 26, "score": 26, "baseline": 107, "contained": 70, "envelope": 71,
 	"moved": 113, "product": 114, "manner": 115, "shared": 159,
 }

@@ -276,7 +276,8 @@ var forgeries = []forgery{
 	{"as do those of a larger share", "overshoot: the valid plans", func(f forger) { f.confirmed(500*ms, 450*ms, 90, false) }},
 	{"a call that is confirmed at once gains nothing", "overshoot: the valid static plans", func(f forger) { f.confirmed(50*ms, 0, 200, true) }},
 	{"a slow one gains a second", "", func(f forger) { f.confirmed(950*ms, 5*second, 200, true) }},
-	{"and no more", "overshoot: the valid static plans", func(f forger) { f.confirmed(1050*ms, 5*second, 200, true) }},
+	{"and no more", "confirmed: a change was confirmed late, so the valid static plans", func(f forger) { f.confirmed(1050*ms, 5*second, 200, true) }},
+	{"plans outlast even a late confirmation's lease", "overshoot: the valid static plans", func(f forger) { f.confirmed(2050*ms, 2*second, 200, true) }},
 	{"a block gains nothing", "overshoot: the valid static plans", func(f forger) {
 		f.run(func(r *runFile) { r.Lease = 10 * second })
 		f.confirmed(50*ms, 0, 200, true)

@@ -76,6 +76,7 @@ type world struct {
 	syncs      map[[2]int64][]int64 // when each node first synced a report; nil if nobody watched
 	statements []map[int64][]row
 	clueless   bool    // nodes lost their monotonic clocks, in a run in which the meter failed too
+	patient    bool    // a change's lease is counted from its confirmation, however late
 	largest    []int64 // each region's highest rating
 
 	line continuous
@@ -464,8 +465,7 @@ func main() {
 		w.fail("settlement", "%.0f J were settled, and the homes delivered %.0f J", settledJ, trueJ)
 	}
 	most, score := slices.Max(w.sum[inForce][len(w.Regions)].v), w.score(settlement, contract)
-	w.overshoot(calls)
-	w.truePower()
+	w.ceilings(calls)
 	w.endurances()
 	w.reserve(calls)
 	var acknowledgedJ float64

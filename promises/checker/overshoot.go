@@ -2,7 +2,10 @@ package main
 
 // This file holds the plans in force to the contract.
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // A part is some of the curves in force. Each has its own limit during a change of contract.
 type part struct {
@@ -56,7 +59,34 @@ func (w *world) curveOf(p part, t int64) (watts [levels]int64) {
 
 // binds returns when a change's one lease is over. It begins when a block falls due, or when the operator's call is
 // confirmed, but a slow call gains no more than a second (journal/promise-check/two-rulings.md).
-func (w *world) binds(c change) int64 { return min(max(c.At, c.Taken), c.At+second) + w.Lease }
+func (w *world) binds(c change) int64 {
+	if w.patient {
+		return max(c.At, c.Taken) + w.Lease
+	}
+	return min(max(c.At, c.Taken), c.At+second) + w.Lease
+}
+
+// A breach is a broken rule, and the words for it.
+type breach struct{ rule, text string }
+
+func breachOf(rule, format string, args ...any) breach {
+	return breach{rule, fmt.Sprintf(format, args...)}
+}
+
+// ceilings judges plans and power against the contract. If they keep to it once each lease is counted from its
+// confirmation, what is broken is that the change was confirmed late.
+func (w *world) ceilings(calls []call) {
+	breaches := slices.Concat(w.overshoot(calls), w.truePower())
+	w.patient = true
+	late := len(breaches) > 0 && len(w.overshoot(calls))+len(w.truePower()) == 0
+	w.patient = false
+	for _, b := range breaches {
+		if late {
+			b = breach{"confirmed", "a change was confirmed late, so " + b.text}
+		}
+		w.fail(b.rule, "%s", b.text)
+	}
+}
 
 // applying returns the contracts that plans in force at t may be under: the one that is due, those of the last lease,
 // and for responses, while loads may still be off, those of the lease before each dip.
@@ -114,7 +144,7 @@ func (w *world) loans(calls []call, region string, t int64) (most int64) {
 }
 
 // overshoot judges what is in force: in the fleet at each level, and in each region at 49.5 Hz. It tells of each once.
-func (w *world) overshoot(calls []call) {
+func (w *world) overshoot(calls []call) (found []breach) {
 	told := map[int]bool{}
 	for t := int64(0); t <= w.Duration; t += tick {
 		limits := make([]int64, len(w.Regions)+1)
@@ -129,7 +159,7 @@ func (w *world) overshoot(calls []call) {
 			for k, limit := range w.curveOf(w.parts[p], t) {
 				if force := sums[k].at(t); !told[-1-p] && force*100 > limit*105 {
 					told[-1-p] = true
-					w.fail("overshoot", "the %s came to %d W at level %d at %.2f s, where the contract is %d W", w.parts[p], force, k, seconds(t), limit)
+					found = append(found, breachOf("overshoot", "the %s came to %d W at level %d at %.2f s, where the contract is %d W", w.parts[p], force, k, seconds(t), limit))
 				}
 			}
 		}
@@ -138,13 +168,14 @@ func (w *world) overshoot(calls []call) {
 			case told[i] || force*100 <= limit*105:
 			case i == len(w.Regions):
 				told[i] = true
-				w.fail("overshoot", "%d W were in force at %.2f s, of %d W", force, seconds(t), limit)
+				found = append(found, breachOf("overshoot", "%d W were in force at %.2f s, of %d W", force, seconds(t), limit))
 			case (force-w.largest[i])*100 > (limit+w.loans(calls, w.Regions[i].Name, t))*105:
 				told[i] = true
-				w.fail("region", "%d W were in force in %s at %.2f s, of %d W and loans of %d W", force, w.Regions[i].Name, seconds(t), limit, w.loans(calls, w.Regions[i].Name, t))
+				found = append(found, breachOf("region", "%d W were in force in %s at %.2f s, of %d W and loans of %d W", force, w.Regions[i].Name, seconds(t), limit, w.loans(calls, w.Regions[i].Name, t)))
 			}
 		}
 	}
+	return found
 }
 
 // addGiven counts what a home truly gave for a stretch, under a plan.
@@ -156,7 +187,7 @@ func (w *world) addGiven(c curve, watts int64, s span) {
 }
 
 // truePower holds what homes gave under each product to its curve, at the deepest level that they can have read since they last gave nothing.
-func (w *world) truePower() {
+func (w *world) truePower() (found []breach) {
 	for f, given := range w.given {
 		low := w.hz[0]
 		for t := int64(0); t <= w.Duration; t += tick {
@@ -171,9 +202,10 @@ func (w *world) truePower() {
 				limit = w.curveOf(part{f, true}, t)[min(depth*(levels-1)/max(f.span, 1)+1, levels-1)]
 			}
 			if watts*100 > limit*105 {
-				w.fail("power", "homes truly gave %d W under %v plans at %.2f s, and %.3f Hz asks for %d W", watts, f, seconds(t), low, limit)
+				found = append(found, breachOf("power", "homes truly gave %d W under %v plans at %.2f s, and %.3f Hz asks for %d W", watts, f, seconds(t), low, limit))
 				break
 			}
 		}
 	}
+	return found
 }

@@ -196,14 +196,14 @@ func lostBesideASlowDisk(s *story, lost float64, slow int, down ...int) {
 
 var falseAlarms = []doctoring{
 	{"a change waits for a slow disk, and the majority is then lost", "", "", func(s *story, _ *home) { lostBesideASlowDisk(s, 2.9, 4, 0, 1) }},
-	{"or is lost only once it had time to sync", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 3.1, 4, 0, 1) }},
-	{"a slow disk that a majority can do without is no excuse", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 4, 0) }},
-	{"nor is that of a node which is down", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 1, 0, 1) }},
-	{"nor one beside which the majority lasts", "overshoot", "at 75.000 s", func(s *story, _ *home) {
+	{"or is lost only once it had time to sync", "confirmed", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 3.1, 4, 0, 1) }},
+	{"a slow disk that a majority can do without is no excuse", "confirmed", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 4, 0) }},
+	{"nor is that of a node which is down", "confirmed", "at 75.000 s", func(s *story, _ *home) { lostBesideASlowDisk(s, 1.1, 1, 0, 1) }},
+	{"nor one beside which the majority lasts", "confirmed", "at 75.000 s", func(s *story, _ *home) {
 		lostBesideASlowDisk(s, 1.1, 4, 0, 1)
 		s.run.Faults = s.run.Faults[1:]
 	}},
-	{"nor one that the majority soon does without", "overshoot", "at 75.000 s", func(s *story, _ *home) {
+	{"nor one that the majority soon does without", "confirmed", "at 75.000 s", func(s *story, _ *home) {
 		lostInTheCall(s, 0, 10)
 		due := s.run.Changes[0].At.Seconds()
 		disk := faultOf("slow_disk", due-3, due+0.2, 4)
@@ -211,7 +211,7 @@ var falseAlarms = []doctoring{
 		s.run.Faults = []history.Fault{disk, faultOf("kill", due-3, due+0.2, 0, 1), faultOf("kill", due+9.5, due+9.6, 2)}
 	}},
 	{"a change waits for an election, and the majority is then lost", "", "", func(s *story, _ *home) { lostInAnElection(s, 2.4) }},
-	{"or is lost only once it had time for both", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInAnElection(s, 2.6) }},
+	{"or is lost only once it had time for both", "confirmed", "at 75.000 s", func(s *story, _ *home) { lostInAnElection(s, 2.6) }},
 	{"a sustain time counts from the home's own response", "", "", func(s *story, h *home) { respondsAfresh(s, h, 143.7) }},
 	{"and from no later", "owner", "its response ended at 67.850 s", func(s *story, h *home) { respondsAfresh(s, h, 144) }},
 
@@ -224,6 +224,7 @@ var falseAlarms = []doctoring{
 	{"or after the answer", "overshoot", "at 75.000 s", func(s *story, _ *home) { lostInTheCall(s, 0.9, 0.5) }},
 	{"and no later, though the nodes stay down", "overshoot", "at 76.000 s", func(s *story, _ *home) { confirmedLate(s, 1, 0, 1, 2) }},
 	{"with a majority, a slow confirmation is no excuse", "overshoot", "at 75.000 s", func(s *story, _ *home) { confirmedLate(s, 3, 0, 1) }},
+	{"but it is no overshoot, if the plans end within a lease of it", "confirmed", "confirmed late, so at 75.000 s", func(s *story, _ *home) { confirmedLate(s, 10, 0, 1) }},
 
 	{"a fallback takes over a load that is still off", "", "", func(s *story, _ *home) {
 		fallbacksTakeOver(s, plan.Curve{Watts: 1000, Level: 5})

@@ -19,6 +19,40 @@ func Judge(folder history.Folder) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
+	summary, err := w.judge(folder)
+	if err != nil {
+		return nil, err
+	}
+	summary.Promises.Confirmed.Checked = len(w.Changes)
+	return summary, blameLateChanges(folder, w, &summary.Promises)
+}
+
+// blameLateChanges tells an operator who was kept waiting from plans that outlasted their lease. Either fails the run.
+func blameLateChanges(folder history.Folder, w *world, p *Promises) error {
+	if p.Overshoot.Broken == 0 || !slices.ContainsFunc(w.Changes, func(c history.Change) bool { return c.Taken != 0 }) {
+		return nil
+	}
+	patient, err := readWorld(folder)
+	if err != nil {
+		return err
+	}
+	for i, change := range w.Changes {
+		if c := &patient.contracts[i+1]; change.Taken != 0 { // nobody confirms a block as it falls due
+			c.binds = max(c.binds, c.taken+w.Lease)
+		}
+	}
+	again, err := patient.judge(folder)
+	if err == nil && again.Promises.Overshoot.Broken == 0 {
+		p.Confirmed.Broken, p.Confirmed.Examples = p.Overshoot.Broken, p.Overshoot.Examples
+		for i, example := range p.Confirmed.Examples {
+			p.Confirmed.Examples[i] = "a change was confirmed late, so " + example
+		}
+		p.Overshoot = again.Promises.Overshoot
+	}
+	return err
+}
+
+func (w *world) judge(folder history.Folder) (*Summary, error) {
 	totals := newTotals(w)
 	all, err := judgeLanes(folder, w, totals, (*device).judge)
 	if err != nil {

@@ -87,6 +87,8 @@ type Promises struct {
 	Contained  Tally `json:"contained"`
 	Envelope   Tally `json:"envelope"`
 	Energy     Tally `json:"energy"`
+	// Confirmed has the breaches of the ceiling that would be none if each change's lease were counted from its confirmation.
+	Confirmed Tally `json:"confirmed"`
 }
 
 // A Shortfall is an unbroken time in which a region was shorter than anything forced.

@@ -40,6 +40,7 @@ func (s story) Checks() []promise {
 		{"contained", "One home can harm only itself", p.Contained},
 		{"envelope", "No server can push a home beyond its envelope", p.Envelope},
 		{"energy", "A statement's energy is within 2% of what was delivered", p.Energy},
+		{"confirmed", "A change is confirmed in time to last only one lease", p.Confirmed},
 	}
 }
 
