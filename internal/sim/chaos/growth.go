@@ -23,7 +23,7 @@ func DrawEmptying(base *scenario.Scenario, seed uint64) *scenario.Scenario {
 
 func drawGrowth(base *scenario.Scenario, seed uint64, empties bool) *scenario.Scenario {
 	d := drawing{Scenario: Draw(base, seed), rng: rand.New(rand.NewPCG(seed, 0x67726f77))} // "grow"
-	// The checker cannot follow a liar to another region, and a meddler would undo the new region's share.
+	// Liars would hide a region's shortfall as it is filled, and a meddler would undo the new region's share.
 	d.Fleet.Hostile = scenario.Hostile{}
 	d.Faults = slices.DeleteFunc(d.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Meddle })
 

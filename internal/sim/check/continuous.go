@@ -53,6 +53,13 @@ type Continuous struct {
 	// RecordedJ and GivenJ add both ways, over the records whose energy could be judged.
 	RecordedJ float64 `json:"recorded_j"`
 	GivenJ    float64 `json:"given_j"`
+	// Scores counts the quarter-hours whose score could be judged.
+	Scores int `json:"scores"`
+	// UndisturbedS counts the seconds of a sale with no fault or dip in the 30 s before, and UnloggedS those of them that a log lacks.
+	UndisturbedS int `json:"undisturbed_s"`
+	UnloggedS    int `json:"unlogged_s"`
+	// Unforced has the shortfalls in those seconds. Each has the product for its region.
+	Unforced []Shortfall `json:"-"`
 }
 
 func (c *Continuous) String() string {
@@ -70,6 +77,8 @@ type lineSums struct {
 	acked, inForce, sustained, gives sum
 	// leased counts the homes that have a valid plan.
 	leased sum
+	// misreading has the ratings of those whose sensors have failed.
+	misreading sum
 }
 
 type lineFleet struct {
@@ -98,7 +107,7 @@ func judgeContinuous(folder history.Folder, w *world, t *totals, found *findings
 	}
 	f := &lineFleet{world: w, totals: t, found: found, terms: terms, figures: Continuous{Product: w.Continuous.Product}}
 	for range w.Regions {
-		f.regions = append(f.regions, lineSums{make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks)})
+		f.regions = append(f.regions, lineSums{make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks), make(sum, t.ticks)})
 	}
 	f.sortRecords()
 	homes, err := judgeLanes(folder, w, t, f.judgeHome)
@@ -107,7 +116,7 @@ func judgeContinuous(folder history.Folder, w *world, t *totals, found *findings
 	}
 	found.add(homes)
 	for _, r := range f.regions {
-		for _, s := range []sum{r.acked, r.inForce, r.sustained, r.gives, r.leased} {
+		for _, s := range []sum{r.acked, r.inForce, r.sustained, r.gives, r.leased, r.misreading} {
 			s.accumulate()
 		}
 	}
@@ -153,6 +162,9 @@ func (f *lineFleet) judgeHome(d *device, life *history.Life) {
 	add(sustained, h.sustains)
 	add(gives, h.gives)
 	add(leased, h.leased)
+	if h.misreads < f.Duration {
+		add(misreading, course{{h.misreads, int64(life.Rating)}})
+	}
 }
 
 // fleetWide stands for every region at once.
@@ -180,6 +192,8 @@ func sustained(r *lineSums) sum { return r.sustained }
 func gives(r *lineSums) sum     { return r.gives }
 func leased(r *lineSums) sum    { return r.leased }
 
+func misreading(r *lineSums) sum { return r.misreading }
+
 // sold returns the least and the most that a region or the fleet had sold at one moment of a span.
 func (f *lineFleet) sold(region int, s span) (least, most float64) {
 	least, reached := math.Inf(1), s.from
@@ -204,10 +218,10 @@ func (f *lineFleet) sold(region int, s span) (least, most float64) {
 	return least, most
 }
 
-// liars returns the sum of the liars' ratings. One may have moved, so all count in each region of a fleet that has moves.
+// liars returns the sum of the liars' ratings. One that has moved counts in each of its regions.
 func (f *lineFleet) liars(region int) (watts float64) {
 	for i, r := range f.found.regions {
-		if region == fleetWide || region == i || len(f.Moves) > 0 {
+		if region == fleetWide || region == i {
 			watts += r.liars
 		}
 	}
@@ -296,6 +310,8 @@ func (f *lineFleet) measure() {
 			logs[f.sinceZero(int64(s.At))/time.Second]++
 		}
 	}
+	logged := func(t time.Duration) bool { return logs[t/time.Second] == len(f.Regions) }
+	f.checkReserve(logged)
 	for t := time.Second / 2; t < f.Duration; t += time.Second {
 		sold, _ := f.sold(fleetWide, span{t, t})
 		if sold == 0 {
@@ -306,7 +322,7 @@ func (f *lineFleet) measure() {
 		c.SoldS++
 		c.Held += float64(count(held >= enough*owed))
 		c.Error += f.distance(t, 0, sold)
-		c.Logged += float64(count(logs[t/time.Second] == len(f.Regions)))
+		c.Logged += float64(count(logged(t)))
 		c.HeldEnd = held / sold
 	}
 	n := float64(max(c.SoldS, 1))

@@ -27,6 +27,7 @@ func (p *Promises) named() []namedTally {
 		{"contained", &p.Contained},
 		{"envelope", &p.Envelope},
 		{"energy", &p.Energy},
+		{"confirmed", &p.Confirmed},
 	}
 }
 
@@ -75,6 +76,9 @@ func (s *Summary) Print(w io.Writer) {
 	line("\nThe fleet's reserve was %.1f%% at the least, at %.1f s. %s", 100*s.Fleet.DeliverableMin, s.Fleet.DeliverableMinAtS, s.Fleet.Freshness())
 	if s.Continuous != nil {
 		line("%v", s.Continuous)
+		for _, short := range s.Continuous.Unforced {
+			line("reserve: %s", short.Text)
+		}
 	}
 	line("\ntime\tp50\tp99\tp99.9\tmost")
 	printTimes(table, "to act", s.ActMS)

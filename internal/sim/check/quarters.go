@@ -224,6 +224,7 @@ func (f *lineFleet) checkScores() {
 			f.found.Energy.cannotJudge("a quarter-hour's score has gaps, or outlasts the run")
 			continue
 		}
+		f.figures.Scores++
 		doubt := scoreWithin + 2*f.liars(fleetWide)*n/owed
 		f.found.Energy.judge(between{least/owed - doubt, most/owed + doubt}.has(*score.Error),
 			"the quarter-hour from %s is scored with an error of %.2f%%, and it was %.2f to %.2f%%", seconds(from), 100**score.Error, 100*least/owed, 100*most/owed)

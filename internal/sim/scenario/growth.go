@@ -82,7 +82,6 @@ func (s *Scenario) reviewGrowth(r *review) {
 				r.need(n >= 0 && s.EnrolledBy(i+1, s.Regions[n]) > 0, key+".move", "there is no region %q by then", region)
 			}
 			r.need(m.Devices > 0 && m.Devices <= 10_000 && m.From != m.To, key+".move", "move 1 to 10,000 devices, to another region")
-			r.need(s.Fleet.Hostile.Share == 0, key+".move", "the checker cannot follow a liar to another region: leave out fleet.hostile")
 		}
 		last = step.At
 	}
