@@ -15,7 +15,7 @@ About one new schedule in fifty failed, nearly always for a shortfall. Five that
 | Emptying 8820021 | [three moves in a row take too long](#where-a-moves-time-goes) | passes under two orders of three |
 | Emptying 5300015 | the same | fails |
 
-A schedule that still fails cannot join those that CI plays without a new mark. So it is in [`schedules/`](schedules). To play one, copy it to the same place under `internal/sim/virtual/testdata/failed`.
+Those that still failed were at first left out of CI. They are now kept with the others, [under marks](bugs/V3007-schedules-that-still-fail.md).
 
 ## Repaying evenly
 
@@ -101,7 +101,7 @@ The code changed as the sweep went on: 157 ran at acb28086, 168 ran at d86becd2 
 | Growth 6200035 | 122adf4d | 2.0 kW, for 0.2 s | A car that was off, with no plan, held the region at 96%. Two loads then stopped within 0.24 s. Why that car twice gave its plan back is not traced |
 | Emptying 6200035 | 122adf4d | the same | the same |
 
-No two have one cause, and none but the second is even partly mended. All are in [`schedules/`](schedules).
+No two have one cause, and none but the second is even partly mended.
 
 **A wrong guess.** We put Block 6200026 down to homes that found no room, and were asked back only after a second. Asking them back sooner changed nothing there, and took 0.08 s off HandOver 6200024. It was taken out.
 

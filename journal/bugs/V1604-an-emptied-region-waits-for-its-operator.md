@@ -12,7 +12,7 @@ Fixed.
 
 ## Two like cases that are left
 
-Both fail the same demand, 61 s after the share began, at c7b063a7. They are not kept, since they still fail and no mark has their cause.
+Both fail the same demand, 61 s after the share began, at c7b063a7. They are kept, and marked as [V3010](V3007-schedules-that-still-fail.md).
 
 | `TestEmptyingSchedules` | fails under orders, of 1 to 3 | under order 2, the four moves were asked for at | the region had |
 |---|---|---|---|

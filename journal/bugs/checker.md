@@ -933,7 +933,7 @@ By a second reader, who wrote none of them. The verdicts are from the code, and 
 | bfcc86ea: V1192's mark need not show | A mark that has outlived its bug. It is stricter in size, at 7,400 W in place of 45,000 |
 | 2cb349be: three marks of V1602 begin 12, 5 and 3 ms sooner | A shortfall in those milliseconds, in which no home has power. **They were widened after 8810004 failed,** though to a time that the schedule gives. No failure of the other two is recorded |
 
-Four schedules that still fail are in [`journal/schedules`](../new-seeds.md), where CI does not play them.
+[Four schedules that still failed](../new-seeds.md) were left out of CI. They have since joined it, under marks.
 
 **As strict, or stricter**
 

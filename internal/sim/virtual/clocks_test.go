@@ -142,6 +142,7 @@ func TestBlocksAndAvailabilityForgetAWrongClock(t *testing.T) {
 		return err
 	}
 	play(t, parsed(t, `{name: blocks, duration: 125s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}]}`), crash,
+		excuse("the checker is not told of the block", "overshoot"),
 		at(2*time.Second), on(kill, everyMachine...), setClocks(day, everyMachine...), on(start, everyMachine...),
 		at(50*time.Second), setClocks(0, everyMachine...), at(55*time.Second), book, at(120*time.Second),
 		func(o *operator) error {

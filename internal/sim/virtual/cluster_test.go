@@ -66,6 +66,8 @@ type cluster struct {
 	profile client.Profile
 	// afterwards add to the history what only the operator knows.
 	afterwards []func(history.Folder) error
+	// excuses has, by the name of a check, why this run may break it.
+	excuses map[string]string
 
 	// newcomers is the build of the nodes that join: the next, if the scenario upgrades the rest.
 	newcomers format.Build

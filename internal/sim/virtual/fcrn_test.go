@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -37,32 +36,34 @@ func TestTheScenarioOfFCRN(t *testing.T) {
 
 func TestContinuousSchedules(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	eachSeedUpTo(t, depth.Choose[uint64](1, 2, 100), func(t *testing.T, seed uint64) {
+	eachSeedUpTo(t, depth.Choose[uint64](1, 3, 100), func(t *testing.T, seed uint64) {
 		playContinuous(t, keptOr(t, chaos.WithContinuous(seed)), seed)
 	})
-}
-
-// Each takes half a minute, so CI plays only one for each bug. Schedules 59 and 87 were the checker's mistakes, as 27 was later. The rest failed as 9 did.
-func TestContinuousSchedulesThatOnceFailed(t *testing.T) {
-	depth.SkipUnlessAudit(t)
-	paths, err := filepath.Glob("testdata/audited/*.yaml")
-	must(t, err)
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load(path)
-			must(t, err)
-			playContinuous(t, s, s.Seed)
-		})
-	}
 }
 
 func playContinuous(t *testing.T, s *scenario.Scenario, seed uint64) {
 	o := play(t, s, drawDeath(seed))
 	o.demandTimelyRecovery(t)
-	t.Log(o.Continuous)
+	o.demandLineHeld(t)
+	c := o.Continuous
+	t.Log(c)
 	// A liar may take a share and give nothing, and a faulty sensor may read a dip for ever.
-	o.demand(t, o.Continuous.HeldEnd >= 0.97 || o.Liars+o.FaultySensors > 0, "not recovered: it ends with %.1f%% of the sale held", 100*o.Continuous.HeldEnd)
+	o.demand(t, c.HeldEnd >= 0.97 || o.Liars+o.FaultySensors > 0, "not recovered: it ends with %.1f%% of the sale held", 100*c.HeldEnd)
+	// The energy of a home that lost power cannot be judged.
+	allLostPower := slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.CutsPower() && f.Region == "" && f.Share == 1 })
+	o.demand(t, c.GivenJ > 0 || allLostPower, "no record's energy was judged")
+}
+
+// demandLineHeld demands the reserve and the log of a continuous product, whenever the last fault and dip are 30 s past.
+func (o outcome) demandLineHeld(t *testing.T) {
+	t.Helper()
+	c := o.Continuous
+	o.demand(t, c.UndisturbedS >= 60, "the reserve was judged for only %d s", c.UndisturbedS)
+	for _, s := range c.Unforced {
+		o.lapsed(t, lapse{short, s.Region, s.FromS, s.ToS, s.MostW}, "the line was not held: %s", s.Text)
+	}
+	// A liar that holds a share can withhold its readings, and the log must then have a gap.
+	o.demand(t, c.UnloggedS*100 <= 15*c.UndisturbedS || o.Liars > 0, "the log lacks %d of %d undisturbed seconds", c.UnloggedS, c.UndisturbedS)
 }
 
 // The batteries' stores are nearly sold out. Frequency leaves the normal band as the sale begins, so some cannot free their power, and the others are asked for more room.
@@ -146,8 +147,7 @@ func TestFCRNIsFollowedLoggedAndRecorded(t *testing.T) {
 	o.demand(t, o.Continuous.Logged > 0.97 && o.Continuous.Missing == 0, "%v", o.Continuous)
 }
 
-// Bytes are counted for 100 s in which only the frequency changes. The shard is just large enough for the usual pace:
-// in a smaller one, any home with spare power for dips checks in more often, whatever else it sells.
+// Bytes are counted for 100 s in which only the frequency changes. The shard is just large enough for the usual pace.
 func TestFCRNTakesUnderTwoMegabytesADay(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	s, err := scenario.Load("testdata/fcr-n.yaml")
@@ -156,23 +156,49 @@ func TestFCRNTakesUnderTwoMegabytesADay(t *testing.T) {
 	s.Regions, s.Frequency.Points = []scenario.Region{{Name: "north", Devices: 400, MW: 0.2}}, swaying
 	s.Continuous.Sales = []scenario.ContinuousSale{{At: 80 * time.Second, For: time.Hour, MW: map[string]float64{"north": 0.3}}}
 	var bytes []int
-	swap := func(o *operator) error {
-		o.traffic.mu.Lock()
-		defer o.traffic.mu.Unlock()
-		bytes, o.traffic.byHome = slices.Sorted(maps.Values(o.traffic.byHome)), map[string]int{}
-		return nil
-	}
-	o := play(t, s, crash, at(115*time.Second), swap, at(215*time.Second), swap)
+	o := play(t, s, crash, at(115*time.Second), swapCounts(&bytes), at(215*time.Second), swapCounts(&bytes))
 	o.demandTimelyRecovery(t)
 	c := o.Continuous
 	t.Log(c)
 	o.demand(t, c.Held >= 0.999 && c.Logged > 0.5, "%v", c)
+	o.demandThrift(t, bytes, 100*time.Second)
+}
+
+// V3006. Bytes are counted for four minutes in which only the frequency changes.
+func TestFCRNTakesUnderTwoMegabytesADayInSmallShards(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	mark{bug: "V3006", kind: chatted, most: 12.5e6}.place(t)
+	s, err := scenario.Load("testdata/fcr-n.yaml")
+	must(t, err)
+	s.Name, s.Faults, s.Contract.Lease, s.Duration = "fcr-n-"+counted, nil, 2*time.Minute, 10*time.Minute
+	s.Continuous.Sales = []scenario.ContinuousSale{{At: 90 * time.Second, For: 330 * time.Second, MW: map[string]float64{"north": 0.02, "south": 0.01}}}
+	s.Frequency.Points = swaying
+	var bytes []int
+	o := play(t, s, crash, at(3*time.Minute), swapCounts(&bytes), at(7*time.Minute), swapCounts(&bytes))
+	o.demandLine(t, 0.999, 0.03)
+	o.demandThrift(t, bytes, 4*time.Minute)
+}
+
+// swapCounts gives each home's bytes since they were last taken, in order.
+func swapCounts(bytes *[]int) chore {
+	return func(o *operator) error {
+		o.traffic.mu.Lock()
+		defer o.traffic.mu.Unlock()
+		*bytes, o.traffic.byHome = slices.Sorted(maps.Values(o.traffic.byHome)), map[string]int{}
+		return nil
+	}
+}
+
+func (o outcome) demandThrift(t *testing.T, bytes []int, over time.Duration) {
+	t.Helper()
 	var daily int
 	for _, n := range bytes[len(bytes)-o.Continuous.Records:] { // as many of the busiest as sold it
-		daily += n * 864 / o.Continuous.Records
+		daily += n * int(24*time.Hour/over) / o.Continuous.Records
 	}
 	t.Logf("a home that sells it uses %d bytes a day", daily)
-	o.demand(t, daily < 2e6, "that is over 2 MB")
+	if daily >= 2e6 {
+		o.lapsed(t, lapse{kind: chatted, size: float64(daily)}, "that is over 2 MB")
+	}
 }
 
 var swaying = []scenario.Point{{Hz: 50}, {At: 2 * time.Minute, Hz: 49.94}, {At: 5 * time.Minute, Hz: 50.07}, {At: 8 * time.Minute, Hz: 49.95}}

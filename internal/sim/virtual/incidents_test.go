@@ -38,7 +38,14 @@ func TestIncidents(t *testing.T) {
 			case "far-leader":
 				chores = []chore{distanceLastLeader}
 			}
-			play(t, s, powerLoss, chores...).demandRecovery(t)
+			o := play(t, s, powerLoss, chores...)
+			o.demandRecovery(t)
+			switch s.Name {
+			case "fcr-n-short":
+				o.demandLineHeld(t)
+			case "fcr-n-strays":
+				o.demand(t, o.Continuous.Scores > 0 && o.Continuous.Error > 0.05, "no score of a fleet that strays was judged: %v", o.Continuous)
+			}
 		})
 	}
 }

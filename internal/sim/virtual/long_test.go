@@ -71,9 +71,22 @@ func recorded(t *testing.T, file string, from, seconds int) *scenario.Scenario {
 // In regions this small one charger is up to a quarter of the share, and two that leave together make a hole.
 func TestSmallRegionsStayWhole(t *testing.T) {
 	depth.SkipUnlessLongOrRace(t)
-	const droop = "contract: {product: droop}\nfleet: {mix: {battery: 0.55, water_heater: 0.45}}" // cars cannot serve it
+	const droop = "contract: {product: droop}\nfleet: {mix: {battery: 0.55, water_heater: 0.45}}"
 	eachSeed(t, 1, func(t *testing.T, seed uint64) {
-		o := play(t, keptOr(t, parsed(t, fmt.Sprintf(`
+		playSmallRegions(t, seed, []string{"contract: {product: static}", droop, droop, droop}[seed%4])
+	})
+}
+
+// Cars cannot serve droop, so the usual mix has less to give.
+func TestSmallRegionsStayWholeUnderDroopBesideCars(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+		playSmallRegions(t, seed, "contract: {product: droop}")
+	})
+}
+
+func playSmallRegions(t *testing.T, seed uint64, terms string) {
+	o := play(t, keptOr(t, parsed(t, fmt.Sprintf(`
 name: small-regions-%d
 seed: %[1]d
 duration: 4m
@@ -81,10 +94,9 @@ duration: 4m
 regions: [{name: valley, devices: 200, mw: 0.15}, {name: uplands, devices: 120, mw: 0.09}, {name: islands, devices: 40, mw: 0.03}]
 network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
 frequency: {points: [[0s, 50], [60s, 49.9], [90s, 49.787], [100s, 49.83], [120s, 49.79], [150s, 49.95]]}
-`, seed, []string{"contract: {product: static}", droop, droop, droop}[seed%4]))), crash)
-		o.demandTimelyRecovery(t)
-		o.demand(t, o.Counts, "a region's deliverable power fell under 97%%, less one device: %+v", o.Regions)
-	})
+`, seed, terms))), crash)
+	o.demandTimelyRecovery(t)
+	o.demand(t, o.Counts, "a region's deliverable power fell under 97%%, less one device: %+v", o.Regions)
 }
 
 // largeFleet is enough devices to put dozens in each restore slot of a shard.

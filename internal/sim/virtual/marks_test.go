@@ -1,13 +1,17 @@
 package virtual
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"os"
 	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"prearm/internal/sys/depth"
 	"prearm/internal/sys/known"
 )
 
@@ -15,7 +19,7 @@ import (
 type lapse struct {
 	kind   lapseKind
 	region string
-	// from and to are in seconds. size is in watts, or for a wait in seconds.
+	// from and to are in seconds. size is in watts. For a wait it is in seconds, for data in bytes a day, and for pay it is the error.
 	from, to, size float64
 }
 
@@ -25,17 +29,18 @@ const (
 	short   lapseKind = iota // a region was further under 97% than the checker allows
 	waited                   // a home waited too long in the storm that began at from
 	unarmed                  // a region lacked its reserve at a set time
+	chatted                  // a home used over 2 MB a day
+	unpaid                   // a product was not paid in full
 )
 
 // A mark is the lapse that an open bug causes in one test: where, when, and how large at most. All else is demanded as usual,
-// so it hides no other failure. It must show, unless the mark says that only some orders of goroutines bring it about.
+// so it hides no other failure. It must show under one of orders 1 to 3, since any change to the code redraws what each order means.
 type mark struct {
-	bug        string
-	kind       lapseKind
-	regions    []string
-	from, to   float64
-	most       float64
-	someOrders bool
+	bug      string
+	kind     lapseKind
+	regions  []string
+	from, to float64
+	most     float64
 }
 
 func (m *mark) covers(l lapse) bool {
@@ -44,16 +49,30 @@ func (m *mark) covers(l lapse) bool {
 
 // markedSchedules are the kept schedules that still fail.
 var markedSchedules = map[string]mark{
-	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000, someOrders: true},
+	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000},
+	"TestBlockSchedules/6200026":    {bug: "V3007", regions: []string{"north"}, from: 55.3, to: 56, most: 20_000},
+	"TestEmptyingSchedules/5300015": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 98, to: 98, most: 16_000},
+	"TestEmptyingSchedules/6200035": {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
+	"TestEmptyingSchedules/8820021": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 99, to: 99, most: 16_000},
+	"TestGrowthSchedules/6200035":   {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
 	"TestHandOverSchedules/5100023": {bug: "V1602", regions: []string{"east"}, from: 23.465, to: 28.5, most: 21_741},
+	"TestHandOverSchedules/6200024": {bug: "V1602", regions: []string{"east"}, from: 17.3, to: 20, most: 21_741},
 	"TestHandOverSchedules/7400008": {bug: "V1602", regions: []string{"east"}, from: 22.8, to: 30, most: 22_000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHandOverSchedules/8810004": {bug: "V1602", regions: []string{"east"}, from: 21.538, to: 27.5, most: 21_741},
 	"TestHandOverSchedules/8820004": {bug: "V1602", regions: []string{"south"}, from: 43.41, to: 49.5, most: 31_441},
 	"TestHandOverSchedules/8820027": {bug: "V1602", regions: []string{"east"}, from: 20.707, to: 23, most: 21_741},
-	"TestHarshSchedules/7400005":    {bug: "V805", regions: []string{"south"}, from: 145, to: 190, most: 7400, someOrders: true},
+	"TestHarshSchedules/6200025":    {bug: "V3009", regions: []string{"north"}, from: 106, to: 142, most: 2500},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
-	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000, someOrders: true},
+	"TestSiteSchedules/6200003":     {bug: "V1190", regions: []string{"south"}, from: 124, to: 127.5, most: 3000},
+	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000},
+
+	"TestStaircasesBesideCars/crowded/1":  {bug: "V3009", regions: []string{"north"}, from: 0, to: 50, most: 500},
+	"TestStaircasesBesideCars/harsh/11":   {bug: "V3009", regions: []string{"north"}, from: 0, to: 150, most: 18_500},
+	"TestStaircasesBesideCars/harsh/12":   {bug: "V3009", regions: []string{"north"}, from: 118, to: 164, most: 3000},
+	"TestStaircasesBesideCars/slow/18":    {bug: "V3009", regions: []string{"north"}, from: 0, to: 168, most: 23_000},
+	"TestStaircasesBesideCars/emptying/4": {bug: "V3011", regions: []string{"north"}, from: 46, to: 85, most: 12_000},
+	"TestStaircasesBesideCars/site/3":     {bug: "V3011", regions: []string{"west"}, from: 0, to: 28, most: 6500},
 }
 
 type placedMark struct {
@@ -73,25 +92,54 @@ func (m mark) place(t *testing.T) {
 	marks.Store(t.Name(), placed)
 	t.Cleanup(func() {
 		marks.Delete(t.Name())
-		if placed.shown.Load() {
-			t.Logf("failed as expected: bug %s is open", m.bug)
-		} else if !m.someOrders && !t.Failed() {
-			t.Errorf("this test is marked as showing bug %s, but it did not. If the bug is mended, remove the mark and the known issue", m.bug)
+		switch {
+		case placed.shown.Load():
+			t.Log(shownAsMarked, m.bug)
+		case t.Failed() || os.Getenv("PREARM_ORDER") != "1" || depth.Race():
+			// Whether a mark is stale is asked once, and of runs that repeat.
+		case !showsUnder(t, "2") && !showsUnder(t, "3"):
+			t.Errorf("stale mark: bug %s shows under none of orders 1 to 3. If it is mended, remove the mark and the known issue", m.bug)
 		}
 	})
+}
+
+const shownAsMarked = "failed as expected, for the open bug"
+
+// showsUnder plays a marked test again under another order.
+func showsUnder(t *testing.T, order string) bool {
+	again := known.Again(context.WithoutCancel(t.Context()), t)
+	again.Args, again.Env = append(again.Args, "-test.v"), append(again.Environ(), "PREARM_ORDER="+order)
+	said, err := again.CombinedOutput()
+	if err != nil {
+		t.Errorf("under order %s: %v\n%s", order, err, said)
+	}
+	return bytes.Contains(said, []byte(shownAsMarked))
 }
 
 // lapsed fails the test, unless it is marked with just that lapse.
 func (o outcome) lapsed(t *testing.T, l lapse, format string, args ...any) {
 	t.Helper()
+	if isMarked(t, l) {
+		t.Log("as marked:", fmt.Sprintf(format, args...))
+	} else {
+		o.demand(t, false, format, args...)
+	}
+}
+
+// isMarked reports whether a mark of the test covers a lapse, and then counts that mark as shown.
+func isMarked(t *testing.T, l lapse) bool {
+	t.Helper()
 	for name := t.Name(); name != "."; name = path.Dir(name) {
-		if found, ok := marks.Load(name); ok && found.(*placedMark).covers(l) {
-			found.(*placedMark).shown.Store(true)
-			t.Log("as marked:", fmt.Sprintf(format, args...))
-			return
+		found, _ := marks.Load(name)
+		switch m, marked := found.(*placedMark); {
+		case marked && m.covers(l):
+			m.shown.Store(true)
+			return true
+		case marked:
+			t.Logf("exceeded mark: %+v is beyond %+v", l, m.mark)
 		}
 	}
-	o.demand(t, false, format, args...)
+	return false
 }
 
 func TestAMarkCoversOnlyItsOwnLapse(t *testing.T) {

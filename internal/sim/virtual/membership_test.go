@@ -50,5 +50,6 @@ func TestMembershipIsUnknownOnlyInTheForgottenTime(t *testing.T) {
   frequency: {points: [[0s, 50], [8s, 50], [8.5s, 49.6], [11s, 49.6], [11.5s, 50], [50s, 50], [50.5s, 49.6], [53s, 49.6], [53.5s, 50],
     [100s, 50], [100.5s, 49.6], [103s, 49.6], [103.5s, 50]]}}`)
 	play(t, s, powerLoss, at(30*time.Second), backUp, at(40*time.Second), on(destroy, allFive...),
-		at(70*time.Second), restore, on(start, allFive...), at(85*time.Second), enrol, at(125*time.Second), count)
+		at(70*time.Second), restore, on(start, allFive...), at(85*time.Second), enrol, at(125*time.Second), count,
+		excuse("the device that is enrolled late is no simulated home", "settlement"))
 }

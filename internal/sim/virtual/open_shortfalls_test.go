@@ -70,7 +70,7 @@ func TestUnsteadyLoadsFillARegionUnderDroop(t *testing.T) {
 
 func TestUnsteadyCarsFillALineThatEases(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	mark{bug: "V1192", regions: []string{"north"}, from: 0, to: 20, most: 7400, someOrders: true}.place(t)
+	mark{bug: "V1192", regions: []string{"north"}, from: 0, to: 20, most: 7400}.place(t)
 	playSeeds(t, 12, `name: unsteady-on-a-line, duration: 20s, contract: {product: nordic-fcr-d-up-static, lease: 2m},
 		fleet: {mix: {battery: 0.2, water_heater: 0.3, ev_charger: 0.5}, drift: 0.15, unsteady: {share: 1}},
 		regions: [{name: north, devices: 300, mw: 0.21}]`)

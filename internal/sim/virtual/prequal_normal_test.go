@@ -53,7 +53,6 @@ func TestOnlyTheContinuousPlansFollowATestOfFCRN(t *testing.T) {
 		}
 		return nil
 	})
-	o.demandKeptUnderTest(t)
 	o.demand(t, o.Events == 0, "the signal was taken for a dip")
 }
 
@@ -75,7 +74,7 @@ func TestManagedBatteriesPassTheProgrammesOfFCRN(t *testing.T) {
 					}
 				}
 				return err
-			}).demandKeptUnderTest(t)
+			})
 		})
 	}
 }

@@ -36,8 +36,8 @@ func eachSeedUpTo(t *testing.T, last uint64, test func(t *testing.T, seed uint64
 		if _, err := fmt.Sscanf(named, "%d-%d", &first, &last); err != nil {
 			t.Fatalf("PREARM_SEEDS=%s: write it as 100-199", named)
 		}
-	} else if family, again := strings.CutPrefix(t.Name(), staircaseTests); again {
-		seeds, last = slices.Clone(droopSeeds[family]), 0
+	} else if droop, again := staircaseSeeds(t); again {
+		seeds, last = droop, 0
 	} else if depth.Long() {
 		seeds = failedSeeds(t)
 	}
@@ -139,4 +139,14 @@ func logHash(t *testing.T, record history.Folder) {
 		must(t, err)
 	})
 	t.Logf("the hash of the history is %x", hash.Sum(nil)[:8])
+}
+
+// V3003. A file that does not load would otherwise be found only by the run that is to play it.
+func TestEveryKeptScheduleLoads(t *testing.T) {
+	must(t, filepath.WalkDir(failedFolder, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			_, err = scenario.Load(path)
+		}
+		return err
+	}))
 }

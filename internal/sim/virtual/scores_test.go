@@ -142,6 +142,14 @@ func TestDroopIsPaidInFullAfterFourFallsIfBatteriesCanCarryIt(t *testing.T) {
 	demandFullPay(t, fourFalls.settledDroop("devices: 800, mw: 0.3")+manyCars)
 }
 
+// C770. The product admits this sale, so it must be paid.
+func TestDroopIsPaidInFullAfterFourFallsIfItNeedsHeaters(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	t.Parallel()
+	mark{bug: "C770", kind: unpaid, most: 0.125}.place(t)
+	demandFullPay(t, fourFalls.mostDroop())
+}
+
 // C770. A share that needs its heaters cannot follow every trace with three sheddings of each: see journal/droop.md.
 // The statement gives their power. Without that, the fleet is within the tolerance throughout.
 func TestAStatementAccountsForThePayThatHeatersLoseByStayingOff(t *testing.T) {
@@ -239,7 +247,7 @@ func everyEventPaidInFull(t *testing.T) chore {
 			}
 			for _, p := range s.Parts {
 				t.Logf("in event %d, the error of %v is %.1f%%", e.ID, p.Product, 100*p.Score.Error)
-				if p.Score.K == nil || *p.Score.K < 1 {
+				if p.Score.K == nil || *p.Score.K < 1 && !isMarked(t, lapse{kind: unpaid, size: p.Score.Error}) {
 					t.Errorf("in event %d, %v is not paid in full: its error is %.1f%%", e.ID, p.Product, 100*p.Score.Error)
 				}
 			}

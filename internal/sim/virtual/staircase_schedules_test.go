@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,21 @@ import (
 	"prearm/protocol/contract"
 )
 
-const staircaseTests = "TestStaircaseSchedules/"
+// staircases has the fleet's mix in each test that plays others again. Cars cannot serve droop, but they draw power, and fall back.
+var staircases = map[string]scenario.Mix{
+	"TestStaircaseSchedules":   {Battery: 0.25, WaterHeater: 0.75},
+	"TestStaircasesBesideCars": {Battery: 0.2, WaterHeater: 0.5, EVCharger: 0.3},
+}
+
+// staircaseSeeds returns the seeds of a family, if one of those tests is playing it. With cars it has the first four.
+func staircaseSeeds(t *testing.T) (seeds []uint64, again bool) {
+	test, family, _ := strings.Cut(t.Name(), "/")
+	mix, again := staircases[test]
+	if seeds = slices.Clone(droopSeeds[family]); mix.EVCharger > 0 {
+		seeds = seeds[:min(len(seeds), 4)]
+	}
+	return seeds, again
+}
 
 // droopSeeds are those of each family's first twenty that sell droop to the usual mix.
 var droopSeeds = map[string][]uint64{
@@ -29,7 +44,11 @@ var droopSeeds = map[string][]uint64{
 }
 
 // In the usual mix, batteries carry four fifths of a line. So these tests are played again with heaters on half of it.
-func TestStaircaseSchedules(t *testing.T) {
+func TestStaircaseSchedules(t *testing.T) { playStaircases(t) }
+
+func TestStaircasesBesideCars(t *testing.T) { playStaircases(t) }
+
+func playStaircases(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	for name, test := range map[string]func(*testing.T){
 		"block":           TestBlockSchedules,
@@ -53,13 +72,18 @@ func TestStaircaseSchedules(t *testing.T) {
 	}
 }
 
-// needStaircase gives heaters the place of the cars and of many batteries, in a case of that test.
+// needStaircase gives loads the place of many batteries, in a case of those tests.
 func needStaircase(t *testing.T, s *scenario.Scenario) {
-	if !strings.HasPrefix(t.Name(), staircaseTests) {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	mix, again := staircases[test]
+	if !again {
 		return
 	}
 	if !slices.Contains(s.Products(), contract.Droop) || s.Fleet.Mix != scenario.Default().Fleet.Mix {
+		if os.Getenv("PREARM_SEEDS") != "" {
+			t.Skip("this seed sells no droop, or has a mix of its own")
+		}
 		t.Fatal("it sells no droop, or has a mix of its own")
 	}
-	s.Fleet.Mix = scenario.Mix{Battery: 0.25, WaterHeater: 0.75}
+	s.Fleet.Mix = mix
 }

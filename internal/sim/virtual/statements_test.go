@@ -110,10 +110,12 @@ func TestADeviceRevokedBeforeAnEventHasNoRecord(t *testing.T) {
 	for away := 25000; away < 26000; away += 250 { // the meter posts twice a second, and reads the nodes' clocks once
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			t.Parallel()
-			play(t, parsed(t, fmt.Sprintf(text, away)), crash, at(20*time.Second), revoke, at(39*time.Second), closeAtOnce)
+			play(t, parsed(t, fmt.Sprintf(text, away)), crash, untoldRevocation, at(20*time.Second), revoke, at(39*time.Second), closeAtOnce)
 		})
 	}
 }
+
+var untoldRevocation = excuse("the checker is not told that a device is revoked, and so is owed no record", "settlement")
 
 // revokedBeforeABlackout has a dip at 30 s, while the meter reboots. The nodes lose power before it can read their clocks again.
 // One of 60 devices is revoked at the given time.
@@ -136,7 +138,7 @@ func revokedBeforeABlackout(t *testing.T, revoked time.Duration, faults string, 
 	play(t, parsed(t, `{name: revoked-before-a-blackout, seed: 1, duration: 80s, contract: {lease: 12s}, regions: [{name: north, devices: 60, mw: 0.035}],
 		frequency: {points: [[0s, 50], [30s, 50], [30.5s, 49.6], [33s, 49.6], [33.5s, 50]]},
 		faults: [{at: 15s, for: 30s, do: reboot_meter}, {at: 40s, for: 10s, do: kill, node: all}`+faults+`]}`), powerLoss,
-		at(revoked), revoke, at(75*time.Second), count)
+		untoldRevocation, at(revoked), revoke, at(75*time.Second), count)
 }
 
 func TestADeviceRevokedBeforeABlackoutHasNoRecordAfterIt(t *testing.T) {

@@ -31,5 +31,5 @@ faults: [{at: 50s, do: cut_region, region: tested, for: 160s}]`)
 			return fmt.Errorf("the test was not stopped in mid-response: %w", err)
 		}
 		return nil
-	}).demandKeptUnderTest(t)
+	})
 }

@@ -38,7 +38,7 @@ func TestFrozenLiarsAndStuckSensorsDoNotJamTheContract(t *testing.T) {
   fleet: {hostile: {share: 0.01, strategy: stay_frozen}, stuck: {share: 0.01}},
   regions: [{name: north, devices: 500, mw: 0.35}, {name: south, devices: 300, mw: 0.15}]}`)
 	const grown = 200 * unit.Kilowatt
-	play(t, s, crash,
+	play(t, s, crash, excuse("the checker is not told of the larger contract", "overshoot"),
 		at(5*time.Second), func(o *operator) error {
 			c, err := o.client.Contract(o.ctx)
 			if err != nil {

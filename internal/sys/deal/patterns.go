@@ -11,7 +11,7 @@ var (
 	// longest are the tests whose cases take minutes each, and long those of many cases. They start first, in
 	// parts, so that none is left running alone at the end.
 	longest = regexp.MustCompile(`^Test(HandOver|Scenarios|StaircaseSchedules|EveryPreset.*)$`)
-	long    = regexp.MustCompile(`^Test(ADroopShareThatNeedsHeaters.*|SeatsMoveThroughFaults|Incidents|.*Schedules|ADipAtAny.*|ALongEvent.*|NoLie.*|SmallRegions.*|.*UnderEveryPreset)$`)
+	long    = regexp.MustCompile(`^Test(ADroopShareThatNeedsHeaters.*|SeatsMoveThroughFaults|StaircasesBesideCars|Incidents|.*Schedules|ADipAtAny.*|ALongEvent.*|NoLie.*|SmallRegions.*|.*UnderEveryPreset)$`)
 	// byEnding divides cases by the last character of their names. Each name matches exactly one.
 	byEnding = []string{"[05e]$", "[16s]$", "[27tr]$", "[38dnp]$", "[^05e16s27tr38dnp]$"}
 )

@@ -3,6 +3,7 @@ package known
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"os"
 	"os/exec"
@@ -16,6 +17,9 @@ const playing = "PREARM_KNOWN"
 
 // expecting is set in a process whose tests are meant to fail.
 const expecting = "PREARM_FAILURE_EXPECTED"
+
+// Unmarked begins the words of a failure that no mark may hide.
+const Unmarked = "this is no known bug"
 
 // ExpectFailure tells the tests that cmd runs that they are meant to fail.
 func ExpectFailure(cmd *exec.Cmd) { cmd.Env = append(cmd.Environ(), expecting+"=1") }
@@ -50,15 +54,20 @@ func Bug(t *testing.T, name, symptom string) (played bool) {
 func InEarnest(t *testing.T) bool { return os.Getenv(playing) == t.Name() }
 
 func alone(t *testing.T) *exec.Cmd {
+	cmd := Again(t.Context(), t)
+	cmd.Env = append(os.Environ(), playing+"="+t.Name())
+	ExpectFailure(cmd)
+	return cmd
+}
+
+// Again returns a command that plays only t, in a process of its own.
+func Again(ctx context.Context, t *testing.T) *exec.Cmd {
 	levels := strings.Split(t.Name(), "/")
 	for i, level := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"),
+	return exec.CommandContext(ctx, os.Args[0], "-test.run="+strings.Join(levels, "/"),
 		"-test.timeout="+flag.Lookup("test.timeout").Value.String())
-	cmd.Env = append(os.Environ(), playing+"="+t.Name())
-	ExpectFailure(cmd)
-	return cmd
 }
 
 // judge says what is wrong with a run that was expected to fail, if anything is.
@@ -68,6 +77,8 @@ func judge(output []byte, failed bool, symptom string) string {
 		return "it did not fail. If the bug is mended, remove the mark and the known issue"
 	case !bytes.Contains(output, []byte(symptom)):
 		return "it failed without saying " + symptom
+	case bytes.Contains(output, []byte(Unmarked)):
+		return "it failed in another way too"
 	}
 	return ""
 }

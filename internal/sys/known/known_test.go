@@ -16,4 +16,7 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 	if judge([]byte("something else"), true, "the symptom") == "" {
 		t.Error("a test that failed for another reason was accepted")
 	}
+	if judge([]byte("the symptom\n"+Unmarked), true, "the symptom") == "" {
+		t.Error("a mark hid a second failure")
+	}
 }
