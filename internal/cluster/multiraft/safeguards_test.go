@@ -34,15 +34,21 @@ var leaderCountsUnsynced = here("Replica.routeResponses", "if unsynced.Wait(rep.
 
 var appliesBeforeTheBarrier = here("Replica.refilled", "if rep.store.Last()", "if false && rep.store.Last()")
 
+// Generations and leaps each stop some histories that an older rule stops too. That rule's test needs both taken out.
+var (
+	withoutGenerations = here("roster.learn", "case m.generation <= r.latest[m.node]:", "case true:")
+	withoutLeaps       = here("Host.lapses", "v.leaps.Add(1)", "")
+)
+
 var safeguards = []safeguard{
 	without("the census", "TestAWipedVoterWaits", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
 	without("the census, under random faults", "TestRandomFaultsLoseNothing/^..?$", here("elector.censusRound", "if !s.hasCurrentLeader() {", "if false {")),
 	without("the barrier's log", "TestAWipedVoterVotes", here("voteBarrier.allow", " && !q.last.Before(b.last)", "")),
 	without("the barrier's term for votes", "TestNoSecondVote", here("voteBarrier.allow", "q.term > b.term && ", "")),
 	without("the barrier's term for appends", "TestAnOldDiskDoesNotServe", here("Replica.startRaft", "barrier.term > rep.term()", "false")),
-	without("the quiet start", "TestAVoteDoesNotOutlive/soon", here("elector.quiet", "< quietStartDelay", "< 0")),
-	without("the expiry of votes", "TestAVoteDoesNotOutlive/late", here("voteTally.count", "<= voteTimeout", ">= 0")),
-	without("the limit on a round", "TestACensusThatSpans", here("elector.censusRound", "> voteTimeout", "< 0")),
+	without("the quiet start", "TestAVoteDoesNotOutlive/soon", here("elector.quiet", "< quietStartDelay", "< 0"), withoutGenerations),
+	without("the expiry of votes", "TestAVoteDoesNotOutlive/late", here("voteTally.count", "<= voteTimeout", ">= 0"), withoutGenerations),
+	without("the limit on a round", "TestACensusThatSpans", here("elector.censusRound", "> voteTimeout", "< 0"), withoutLeaps),
 	without("the limit on empty disks", "TestThreeEmptyDisks", here("survey.missingDisks", "> maxFaults", "> 5")),
 	without("counting a damaged disk as lost", "TestADamagedLogCounts", here("survey.lostDisks", " || !a.whole", "")),
 	without("the same, for one that is half refilled", "TestADiskThatIsHalf", appliesBeforeTheBarrier),
@@ -68,7 +74,7 @@ var safeguards = []safeguard{
 	without("stopping for a later process", "TestAnEarlierProcessStops", here("roster.learn", "r.replaced = true", "")),
 	without("refusing an earlier process", "TestAnEarlierProcessIsRefused", here("Replica.checkCaller", "rep.host.roster.isBehind(caller)", "false")),
 	without("a candidate's knowing of later processes", "TestAnEarlierProcessIsRefused", here("Host.checkLineup", "method == methodVote", "false")),
-	without("the census after a leap", "TestAnOldMemory/its_clock_leaps", here("Host.lapses", "v.leaps.Add(1)", "")),
+	without("the census after a leap", "TestAnOldMemory/its_clock_leaps", withoutLeaps),
 	without("the census after lost time", "TestAnOldMemory/its_clock_has_lost", here("Host.lapses", "h.LostTime()", "0")),
 	without("doubting peers that have lost time too", "TestTwoOldMemories", here("elector.ownStatus", "!rep.lostTime()", "true")),
 	without("emptying what a resumed leader wrote", "TestWhatAResumedLeader", here("elector.reviewLapse", "lost && !rep", "false && !rep")),
