@@ -13,6 +13,12 @@ type ContinuousBooking struct {
 	Results []ContinuousSale `json:"results" minItems:"1" maxItems:"100000"`
 }
 
+// A ContinuousDeclaration says what some regions sold of a continuous product, in past times that the books have wrong.
+type ContinuousDeclaration struct {
+	Sales  []ContinuousSale `json:"sales" minItems:"1" maxItems:"1000" doc:"Each counts as far as it is past, and the later of two counts. One without a price keeps that of the same sale in the books."`
+	Reason string           `json:"reason" minLength:"1" maxLength:"200" doc:"For the audit log."`
+}
+
 // A ContinuousSale is what one region owes in each direction for one period, beside its product for dips.
 type ContinuousSale struct {
 	From    time.Time              `json:"from"`

@@ -94,3 +94,14 @@ func TestARefusedWideningNamesTheProductsThatItLacks(t *testing.T) {
 	o.types("envelope widen nordic-fcr-d-up nordic-ffr", command.ExitFailed, "(missing: nordic-fcr-n)")
 	o.types("envelope widen nordic-fcr-d-up nordic-ffr nordic-fcr-n", command.ExitOK, "nordic-fcr-d-up")
 }
+
+func TestAPastContinuousSaleIsDeclared(t *testing.T) {
+	o := newOperator(t)
+	o.types("envelope widen nordic-fcr-n", command.ExitOK)
+	const declare = "contract declare --from 1999-12-31T08:00:00Z --to 1999-12-31T09:00:00Z --product nordic-fcr-n --reason letter "
+	o.types(declare+"--mw 1", command.ExitFailed, "--region NAME=MW")
+	o.types(declare+"--region north=1 --cut 5", command.ExitFailed, "product for dips")
+	o.types(declare+"--region north=1 --price coast=3", command.ExitFailed, "a price and no share")
+	o.types(declare+"--region north=1 --price north=none", command.ExitOK, "done")
+	o.types("audit", command.ExitOK, "declared (letter)", "north 1 MW")
+}

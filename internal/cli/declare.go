@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"prearm/api"
 	"prearm/protocol/contract"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
 
@@ -37,8 +40,14 @@ the total, which settles events, but leaves the pay of a fleet of several region
 This changes the books alone. It counts for all of the period that is past, whatever was
 set for it, so give only the time in which just this was sold. Where
 declarations overlap, the later one counts, but a price or a cut that it leaves out stays.
-A statement that rests on one says so.`,
+A statement that rests on one says so.
+
+For a continuous --product, give --region and --price for just the regions that are to change.`,
 	}, func(s session, _ []string) error {
+		d.From, d.To, d.Prices = from.Time, to.Time, convertShares(prices, func(text string) contract.Price { return contract.Price(text) })
+		if p, continuous := plan.ContinuousNamed(strings.ToLower(product)); continuous {
+			return s.declareContinuous(p, d, regions, mw != -1)
+		}
 		if from.IsZero() || to.IsZero() || d.Reason == "" || sustain <= 0 || !isShare(mw) && (mw != -1 || regions == nil) {
 			return errors.New("give the period, with --from and --to, the shares, with --region, or their sum, with --mw, the sustain time, with --sustain, and how you know, with --reason")
 		}
@@ -52,8 +61,7 @@ A statement that rests on one says so.`,
 		if isShare(mw) {
 			d.Share = unit.FromMW(mw)
 		}
-		d.Prices = convertShares(prices, func(text string) contract.Price { return contract.Price(text) })
-		d.From, d.To, d.Sustain = from.Time, to.Time, api.InSeconds(sustain)
+		d.Sustain = api.InSeconds(sustain)
 		if err := s.DeclareSale(s.ctx, d); err != nil {
 			return err
 		}
@@ -76,6 +84,30 @@ A statement that rests on one says so.`,
 	cmd.Flags().DurationVar(&sustain, "sustain", 0, "for how long the response had to be held")
 	cmd.Flags().StringVar(&d.Reason, "reason", "", "how you know, for the audit log")
 	return cmd
+}
+
+// declareContinuous declares a continuous product's sales from the flags of one for dips. Its endurance is its own, so it needs no sustain time.
+func (s session) declareContinuous(p plan.ContinuousProduct, d api.Declaration, regions []string, total bool) error {
+	if err := declareRegions(&d, regions); err != nil {
+		return err
+	}
+	switch {
+	case d.From.IsZero() || d.To.IsZero() || d.Reason == "" || regions == nil || total || len(d.Products) > 0:
+		return fmt.Errorf("give the period, with --from and --to, each region's share of %v, with --region NAME=MW, and how you know, with --reason", p)
+	case d.Cut != nil || d.Covers != nil:
+		return errors.New("a cut and a cover hold for all that a region sells: give them in a declaration of that time's product for dips")
+	}
+	if err := contract.CheckPrices(d.Prices, d.Shares); err != nil {
+		return err
+	}
+	declared := api.ContinuousDeclaration{Reason: d.Reason}
+	for _, region := range slices.Sorted(maps.Keys(d.Shares)) {
+		declared.Sales = append(declared.Sales, api.ContinuousSale{From: d.From, To: d.To, Region: region, Product: p, Share: d.Shares[region], Price: d.Prices[region]})
+	}
+	if err := s.DeclareContinuous(s.ctx, declared); err != nil {
+		return err
+	}
+	return s.show(declared, func(t table) { t.line("done, for all of that period that is past") })
 }
 
 // declareRegions gives a declaration the shares and products of each NAME=MW[:PRODUCT], and their sum.

@@ -153,7 +153,8 @@ func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked Continuou
 	}
 	slices.SortStableFunc(results, func(a, b ContinuousSale) int { return cmp.Compare(a.Share, b.Share) })
 	for i := 1; i < len(edges); i++ {
-		sale, won := ss.At(results[0].Region, edges[i-1]), Result{}
+		was, won := ss.At(results[0].Region, edges[i-1]), Result{}
+		sale := was
 		for _, r := range results {
 			if r.From > edges[i-1] || r.To < edges[i] {
 				continue
@@ -162,7 +163,12 @@ func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked Continuou
 			if won, err = (Result{Region: r.Region, Share: r.Share, Price: r.Price}).plus(won, Product{}, edges[i-1]); err != nil {
 				return nil, fmt.Errorf("%s has two results for %v from %v: add them up, keep one, or give each its price", r.Region, r.Product, edges[i-1])
 			}
-			sale = ContinuousSale{Region: r.Region, Product: r.Product, Share: won.Share, Price: won.Price}
+			sale = ContinuousSale{Region: r.Region, Product: r.Product, Share: won.Share, Price: won.Price}.over(was)
+		}
+		if sale.Price != was.Price {
+			if _, err := sale.Price.Lots(sale.Share); err != nil {
+				return nil, fmt.Errorf("%s from %v: %w", sale.Region, edges[i-1], err)
+			}
 		}
 		if sale.Period = (Period{edges[i-1], edges[i]}); sale.Share > MaxShare {
 			return nil, checkShares(map[string]unit.Watts{sale.Region: sale.Share}, []string{sale.Region})
@@ -170,6 +176,34 @@ func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked Continuou
 		booked = booked.joined(sale)
 	}
 	return booked, nil
+}
+
+// over returns a sale that takes the place of another. As in a block, one that gives no price keeps the other's, if it is as that was.
+func (s ContinuousSale) over(was ContinuousSale) ContinuousSale {
+	if s.Price == "" && s.Product == was.Product && s.Share == was.Share {
+		s.Price = was.Price
+	}
+	return s
+}
+
+// With returns one region's sales, with another in the place of those of its time, even if that is past.
+func (ss ContinuousSales) With(s ContinuousSale) ContinuousSales {
+	with, rest := ss.Cut(s.From)
+	under, after := rest.Cut(s.To)
+	lay := func(p Period, was ContinuousSale) {
+		if piece := s.over(was); p.From < p.To {
+			piece.Period = p
+			with = with.joined(piece)
+		}
+	}
+	from := s.From
+	for _, was := range under {
+		lay(Period{from, was.From}, ContinuousSale{})
+		lay(was.Period, was)
+		from = was.To
+	}
+	lay(Period{from, s.To}, ContinuousSale{})
+	return append(with, after...)
 }
 
 // joined appends a sale, or lengthens the last if the sale only continues it.

@@ -32,7 +32,7 @@ type Almanac struct {
 	// Pages counts those that are filed, and FiledAt is the time of the last.
 	Pages   int      `json:",omitempty"`
 	FiledAt unit.UTC `json:",omitempty"`
-	// Sales are in the order in which they ended. Sold says that there have ever been any.
+	// Sales are in the order in which they ended, or were declared. Sold says that there have ever been any.
 	Sold  bool                      `json:",omitempty"`
 	Sales []contract.ContinuousSale `json:",omitempty"`
 	Trace longtrace.Tape            `json:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"prearm/internal/core/sales"
@@ -23,9 +24,10 @@ type AlmanacQuery struct {
 type ContinuousPast struct {
 	// Sales are those that meet the period, past or not.
 	Sales contract.ContinuousSales
-	// The rest is given only with the trace. Frequency has each second's, or zero. Contracts say which group each region was in.
+	// Contracts are from [sales.History.Sharing].
+	Contracts []sales.Stretch `json:",omitempty"`
+	// The rest is given only with the trace. Frequency has each second's, or zero.
 	Frequency []unit.Millihertz `json:",omitempty"`
-	Contracts []sales.Stretch   `json:",omitempty"`
 	Clocks    timeline.Evidence
 }
 
@@ -74,13 +76,9 @@ func (r *AlmanacReader) add(page *almanacPage) {
 			continue
 		}
 		own := r.sales[sale.Region]
-		if n := len(own); n > 0 && own[n-1].To > sale.From { // a clock that was ahead has ended a time that was then sold again
-			before, _ := own.Cut(sale.From)
-			_, after := own.Cut(sale.To)
-			r.sales[sale.Region] = slices.Concat(before, contract.ContinuousSales{sale}, after)
-		} else {
-			r.sales[sale.Region] = append(own, sale)
-		}
+		// A declaration takes the place of what was filed. So does a time that is sold again, after a clock that was ahead had ended it.
+		first := sort.Search(len(own), func(i int) bool { return own[i].To > sale.From })
+		r.sales[sale.Region] = append(own[:first], own[first:].With(sale)...)
 	}
 	if r.query.Trace {
 		page.Trace.Play(r.query.From, r.seconds)
@@ -95,12 +93,13 @@ func (b *Books) EndAlmanac(r *AlmanacReader) (past ContinuousPast) {
 		past.Sales = append(past.Sales, own...)
 	}
 	slices.SortStableFunc(past.Sales, func(a, b contract.ContinuousSale) int { return cmp.Compare(a.Region, b.Region) })
-	if q := r.query; q.Trace {
+	q := r.query
+	if past.Contracts = b.sold().Sharing(q.From, q.To); q.Trace {
 		forged := func(t timeline.Tie) bool {
 			return slices.ContainsFunc(b.Almanac.Forged, func(s settlement.Span) bool { return s.Holds(t.Posted) })
 		}
 		past.Clocks = b.Meter.ClocksAround(settlement.Span{From: q.From, To: q.To}, slices.DeleteFunc(r.ties, forged)).Clone()
-		past.Frequency, past.Contracts = r.seconds, slices.Collect(b.sold().Between(q.From, q.To))
+		past.Frequency = r.seconds
 	}
 	return past
 }

@@ -112,7 +112,7 @@ func (s *State) bookContinuous(x *ContinuousBooking, c *Command) (string, *Refus
 	if x.IfVersion != 0 && !proposed && len(before.Giving(asked, s.Time)) > 0 {
 		return "", changedMeanwhile()
 	}
-	action := describeResults(x.Results, s.Time)
+	action := "booked " + describeResults(x.Results, s.Time)
 	if !proposed && before.Proposal != nil && before.Proposal.Lowered != nil { // it was worked out from the sales that these replace
 		action += "; and " + s.retract(s.now(c))
 	}
@@ -123,6 +123,45 @@ func (s *State) bookContinuous(x *ContinuousBooking, c *Command) (string, *Refus
 	}
 	s.keepContinuous(booked)
 	return action, nil
+}
+
+// A ContinuousDeclaration is the authority's word on what some regions sold of a continuous product. Like a [Declare] it counts
+// only in the past, and there it overrides bookings and earlier declarations.
+type ContinuousDeclaration struct {
+	Sales  []contract.ContinuousSale
+	Reason string
+}
+
+func (s *State) declareContinuous(x *ContinuousDeclaration) (string, *Refusal) {
+	var regions []string
+	for _, r := range s.Config.Topology.Regions { // one that has since retired is still paid
+		regions = append(regions, r.Name)
+	}
+	if len(x.Sales) == 0 {
+		return "", refuse(Invalid, "there are no sales: give at least one")
+	}
+	now, declared := min(s.Time, s.trueTime()), slices.Clone(x.Sales)
+	for i, sale := range x.Sales {
+		if err := sale.Check(regions, s.Config.Widest()); err != nil {
+			return "", refuse(Invalid, "nothing was declared: %v", err)
+		}
+		if declared[i].To = min(sale.To, now); sale.From >= now {
+			return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract book for the rest", sale.From)
+		}
+	}
+	// The almanac is read in order, so the past of what is still running must be filed first.
+	var kept contract.ContinuousSales
+	for _, sale := range s.Config.Continuous {
+		before, after := contract.ContinuousSales{sale}, contract.ContinuousSales(nil)
+		if sale.From < now && slices.ContainsFunc(declared, func(d contract.ContinuousSale) bool { return d.Region == sale.Region && d.To > sale.From }) {
+			before, after = before.Cut(now)
+		}
+		kept = append(append(kept, before...), after...)
+	}
+	s.Config = s.Config.next()
+	s.keepContinuous(kept)
+	s.fileContinuous(declared)
+	return fmt.Sprintf("declared (%s) %s", x.Reason, describeResults(declared, 0)), nil
 }
 
 // describeResults gives all of them, so that the audit log is enough to book them again. The line is hashed into the
@@ -143,7 +182,7 @@ func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
 		}
 	}
 	hours := new(big.Rat).SetFrac(sold, big.NewInt(int64(unit.Megawatt)*time.Hour.Milliseconds()))
-	return fmt.Sprintf("booked %d results for %v, from %v to %v, of %s MW hours%s", len(results), results[0].Product, span.From, span.To, hours.FloatString(3), &rows)
+	return fmt.Sprintf("%d results for %v, from %v to %v, of %s MW hours%s", len(results), results[0].Product, span.From, span.To, hours.FloatString(3), &rows)
 }
 
 // keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.

@@ -67,7 +67,7 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 		return "", refuse(Invalid, "%v", err)
 	}
 	// It cannot speak for a time that is still to come, in which the contract may be changed, or forgotten.
-	if d.To = min(d.To, s.Sales.Timeline.Map(s.Meter.Evidence()).Locate(s.moment()).Best); d.To <= d.From {
+	if d.To = min(d.To, s.trueTime()); d.To <= d.From {
 		return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract set for the rest", d.From)
 	}
 	if !s.Sales.Ledger.Declare(d.stretch(), x.To) {
@@ -82,6 +82,11 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 		action += describeCut(*d.Cut)
 	}
 	return action + describePrices(d.Prices) + byRegion("; shares: ", d.Shares, inMegawatts) + byRegion("; cover: ", d.Covers, func(percent int) string { return fmt.Sprint(percent, "%") }), nil
+}
+
+// trueTime returns the command's time, as the meter dates it.
+func (s *State) trueTime() unit.UTC {
+	return s.Sales.Timeline.Map(s.Meter.Evidence()).Locate(s.moment()).Best
 }
 
 // refuseRegions refuses a declaration that names regions, and is not a whole sale. A region that has since retired may be left out.

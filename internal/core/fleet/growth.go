@@ -52,9 +52,16 @@ func (s *State) extend(x *Extension) (string, *Refusal) {
 		done = append(done, fmt.Sprintf("reserved shard %d for region %q", id, x.Shards[id]))
 	}
 	if done != nil {
-		s.Config = c
+		s.changeRegions(c)
 	}
 	return strings.Join(done, ", "), nil
+}
+
+// changeRegions takes a config that may have other regions. A region has its terms in the ledger for just as long as it exists, since
+// it may sell a continuous product without any change of the schedule.
+func (s *State) changeRegions(c *Config) {
+	s.Config = c
+	s.Sales.Ledger.Set(c.Schedule, s.moment(), s.Time)
 }
 
 // editShares changes a copy of each map that lists every region.

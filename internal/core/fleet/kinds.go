@@ -93,6 +93,7 @@ var kinds = []anyKind{
 	kind[Link]{under: "Link", about: "clock/", do: plainly((*State).link)},
 	kind[TrustWall]{begins: "TrustWall", about: "clock/", do: surely(func(s *State, x *TrustWall) string { return s.trustWall(x.Trust) })},
 	kind[Declare]{under: "Declare", about: "declarations/", do: plainly((*State).declare)},
+	kind[ContinuousDeclaration]{under: "DeclareContinuous", about: "declarations/", do: plainly((*State).declareContinuous)},
 	kind[Armed]{under: "Armed", do: plainly(func(s *State, x *Armed) (string, *Refusal) { return "", s.recordArmed(x) })},
 	kind[Shelving]{under: "Shelve", do: plainly(func(s *State, x *Shelving) (string, *Refusal) { return "", s.shelve(x) })},
 	kind[Revise]{begins: "Revise", role: Operate, anyOrder: true, do: (*State).reviseIfKept},
@@ -135,58 +136,59 @@ var kinds = []anyKind{
 	},
 }
 
-func (*Acknowledge) isChange()       {}
-func (*Advance) isChange()           {}
-func (*Amend) isChange()             {}
-func (*Armed) isChange()             {}
-func (*Arming) isChange()            {}
-func (*Bar) isChange()               {}
-func (*Close) isChange()             {}
-func (*Confirmation) isChange()      {}
-func (*ContinuousBooking) isChange() {}
-func (*Declare) isChange()           {}
-func (*Deny) isChange()              {}
-func (*Division) isChange()          {}
-func (*Exclude) isChange()           {}
-func (*Expire) isChange()            {}
-func (*Extension) isChange()         {}
-func (*FileAlmanac) isChange()       {}
-func (*FileEarnings) isChange()      {}
-func (*Founding) isChange()          {}
-func (*Grant) isChange()             {}
-func (*Lending) isChange()           {}
-func (*Link) isChange()              {}
-func (*Loss) isChange()              {}
-func (*Measure) isChange()           {}
-func (*Move) isChange()              {}
-func (*NoBlock) isChange()           {}
-func (*Ordering) isChange()          {}
-func (*Propose) isChange()           {}
-func (*Provider) isChange()          {}
-func (*Publish) isChange()           {}
-func (*Rebalance) isChange()         {}
-func (*Receipt) isChange()           {}
-func (*Reclaim) isChange()           {}
-func (*Reclaimed) isChange()         {}
-func (*Rekey) isChange()             {}
-func (*Removal) isChange()           {}
-func (*Reopen) isChange()            {}
-func (*Replace) isChange()           {}
-func (*Rerouting) isChange()         {}
-func (*ResetTokens) isChange()       {}
-func (*Reshape) isChange()           {}
-func (*Retain) isChange()            {}
-func (*Retirement) isChange()        {}
-func (*Retract) isChange()           {}
-func (*Revise) isChange()            {}
-func (*Rotate) isChange()            {}
-func (*Seen) isChange()              {}
-func (*Shelving) isChange()          {}
-func (*SignIn) isChange()            {}
-func (*StopTest) isChange()          {}
-func (*Test) isChange()              {}
-func (*TimeZone) isChange()          {}
-func (*TrustWall) isChange()         {}
-func (*Upgrade) isChange()           {}
-func (*Widen) isChange()             {}
-func (*Withdraw) isChange()          {}
+func (*Acknowledge) isChange()           {}
+func (*Advance) isChange()               {}
+func (*Amend) isChange()                 {}
+func (*Armed) isChange()                 {}
+func (*Arming) isChange()                {}
+func (*Bar) isChange()                   {}
+func (*Close) isChange()                 {}
+func (*Confirmation) isChange()          {}
+func (*ContinuousBooking) isChange()     {}
+func (*ContinuousDeclaration) isChange() {}
+func (*Declare) isChange()               {}
+func (*Deny) isChange()                  {}
+func (*Division) isChange()              {}
+func (*Exclude) isChange()               {}
+func (*Expire) isChange()                {}
+func (*Extension) isChange()             {}
+func (*FileAlmanac) isChange()           {}
+func (*FileEarnings) isChange()          {}
+func (*Founding) isChange()              {}
+func (*Grant) isChange()                 {}
+func (*Lending) isChange()               {}
+func (*Link) isChange()                  {}
+func (*Loss) isChange()                  {}
+func (*Measure) isChange()               {}
+func (*Move) isChange()                  {}
+func (*NoBlock) isChange()               {}
+func (*Ordering) isChange()              {}
+func (*Propose) isChange()               {}
+func (*Provider) isChange()              {}
+func (*Publish) isChange()               {}
+func (*Rebalance) isChange()             {}
+func (*Receipt) isChange()               {}
+func (*Reclaim) isChange()               {}
+func (*Reclaimed) isChange()             {}
+func (*Rekey) isChange()                 {}
+func (*Removal) isChange()               {}
+func (*Reopen) isChange()                {}
+func (*Replace) isChange()               {}
+func (*Rerouting) isChange()             {}
+func (*ResetTokens) isChange()           {}
+func (*Reshape) isChange()               {}
+func (*Retain) isChange()                {}
+func (*Retirement) isChange()            {}
+func (*Retract) isChange()               {}
+func (*Revise) isChange()                {}
+func (*Rotate) isChange()                {}
+func (*Seen) isChange()                  {}
+func (*Shelving) isChange()              {}
+func (*SignIn) isChange()                {}
+func (*StopTest) isChange()              {}
+func (*Test) isChange()                  {}
+func (*TimeZone) isChange()              {}
+func (*TrustWall) isChange()             {}
+func (*Upgrade) isChange()               {}
+func (*Widen) isChange()                 {}
+func (*Withdraw) isChange()              {}

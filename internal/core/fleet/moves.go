@@ -350,6 +350,6 @@ func (s *State) retire(x *Retirement) (string, *Refusal) {
 	c.Topology = c.Topology.Retire(x.Region)
 	c.Schedule = c.Schedule.WithoutRegion(x.Region)
 	c.editShares(func(shares map[string]unit.Watts) { delete(shares, x.Region) })
-	s.Config = c
+	s.changeRegions(c)
 	return fmt.Sprintf("retired region %q", x.Region), nil
 }

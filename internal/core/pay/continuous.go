@@ -16,8 +16,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// Edges cuts a month at each quarter-hour, and wherever a continuous sale begins or ends.
-func Edges(span settlement.Span, sold contract.ContinuousSales) []unit.UTC {
+// Edges cuts a month at each quarter-hour, and wherever a continuous sale begins or ends, or its terms change.
+func Edges(span settlement.Span, sold contract.ContinuousSales, contracts []sales.Stretch) []unit.UTC {
 	edges := []unit.UTC{span.To}
 	for t := span.From; t < span.To; t = t.Add(plan.Quarter) {
 		edges = append(edges, t)
@@ -25,13 +25,16 @@ func Edges(span settlement.Span, sold contract.ContinuousSales) []unit.UTC {
 	for _, s := range sold {
 		edges = append(edges, min(max(s.From, span.From), span.To), min(max(s.To, span.From), span.To))
 	}
+	for _, s := range contracts {
+		edges = append(edges, min(max(s.From, span.From), span.To))
+	}
 	slices.Sort(edges)
 	return slices.Compact(edges)
 }
 
 // Continuous returns a month of a continuous product, which has money and no hours. logs has each shard's answer about the edges.
-// A region is paid for its mean floor between two of those, as far as it had sold that or covered for others. It has the cut,
-// the group and the cover of its contract for dips.
+// A region is paid for its mean floor between two of those, as far as it had sold that or covered for others. contracts are
+// from [sales.History.Sharing].
 func Continuous(edges []unit.UTC, regions []topology.Region, sold contract.ContinuousSales, contracts []sales.Stretch, logs map[shard.ID]quarters.Log, now unit.UTC) Reckoning {
 	r := Reckoning{Rates: make(map[string]earnings.Rates), step: plan.Quarter, openFrom: now.Add(-quarters.Awaited), stretches: make(stretches, len(edges)-1)}
 	r.From, r.To = edges[0].Time(), edges[len(edges)-1].Time()
@@ -74,9 +77,7 @@ func (all stretches) sell(region string, sold contract.ContinuousSales, contract
 		}
 		sale := sales.Sale{Region: region}
 		if len(contracts) > 0 {
-			terms := contracts[0].SaleOf(region)
-			sale.Group, sale.Cover, sale.Cut = terms.Group, terms.Cover, terms.Cut
-			sale.PayAssumed = terms.PayAssumed || contracts[0].Source == sales.Assumed
+			sale = contracts[0].SharingOf(region)
 		}
 		if len(sold) > 0 && sold[0].From <= s.From {
 			sale.Watts, sale.Price, s.continuous = sold[0].Share, sold[0].Price, sold[0].Product

@@ -27,7 +27,7 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 	}
 	sold := contract.ContinuousSales{sale("a", -60, 60, "40 EUR"), sale("b", 0, 60, "20 EUR"), sale("c", 20, 40, "30 EUR")}
 	terms := contract.Contract{Shares: map[string]unit.Watts{"a": 0, "b": 0, "c": 0}, Covers: map[string]int{"b": 50, "c": 100}, Groups: map[string]string{"c": "apart"}, Cut: 2000}
-	edges := Edges(settlement.Span{From: at(0), To: at(120)}, sold)
+	edges := Edges(settlement.Span{From: at(0), To: at(120)}, sold, nil)
 	logs := map[shard.ID]quarters.Log{1: {}, 2: {}, 3: {Lost: []timeline.Range{{From: at(35), To: at(36)}, {From: at(100), To: at(101)}}}}
 	for id, log := range logs {
 		for n, from := range edges[:len(edges)-1] {
@@ -73,5 +73,21 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 		if !maps.Equal(got, want) {
 			t.Errorf("after %d minutes the cents are %v", minutes, got)
 		}
+	}
+}
+
+func TestACutCountsForAContinuousProductFromWhenItIsSet(t *testing.T) {
+	at := func(minutes int) unit.UTC { return unit.UTC(1_800_000_000_000 + 60_000*minutes) }
+	sold := contract.ContinuousSales{{Period: contract.Period{From: at(0), To: at(15)}, Region: "a", Product: plan.FCRN, Share: unit.Megawatt, Price: "60 EUR"}}
+	// The ledger has no row for a, as for a region that an earlier release had added.
+	contracts := []sales.Stretch{{Period: contract.Period{To: at(5)}, Sales: []sales.Sale{{Region: "b"}}}, {Period: contract.Period{From: at(5)}, Sales: []sales.Sale{{Region: "b", Cut: 5000}}}}
+	edges := Edges(settlement.Span{From: at(0), To: at(15)}, sold, contracts)
+	var log quarters.Log
+	for n, from := range edges[:len(edges)-1] {
+		log.Armed = append(log.Armed, int64(unit.Megawatt)*int64(edges[n+1]-from)/1000)
+	}
+	r := Continuous(edges, zones, sold, contracts, map[shard.ID]quarters.Log{1: log}, at(200))
+	if got := Revenue(r.Takings(time.UTC), func(*Line) (_, _, _ string) { return }); len(got) != 1 || got[0].Revenue != "15.00" || got[0].Cut != "5.00" {
+		t.Errorf("the revenue is %+v", got)
 	}
 }

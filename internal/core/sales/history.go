@@ -184,12 +184,9 @@ func (h History) overruled(logged Stretch) Stretch {
 	if i < 0 {
 		return logged
 	}
-	s, covers, sustain := logged, logged, logged.Sustain
-	if doubt := slices.IndexFunc(h.forgotten, holding(s.From)); doubt >= 0 {
-		covers, sustain = h.Logged().At(h.forgotten[doubt].To), 0
-	}
-	if !covers.ByRegion() { // the log of that time has only a total, or had not begun
-		covers = h.Logged().At(unit.LastUTC)
+	s, covers, sustain := logged, h.coversOf(logged), logged.Sustain
+	if h.Forgot(s.From) {
+		sustain = 0
 	}
 	s.Product, s.Sales = h.declared[i].Product, slices.Clone(h.declared[i].Sales)
 	for _, earlier := range slices.Backward(h.declared[:i]) {
@@ -207,7 +204,7 @@ func (h History) overruled(logged Stretch) Stretch {
 			sale.Price, sale.PayAssumed = was.Price, logged.Source == Assumed
 		}
 		if sale.Cut == Unstated {
-			sale.Cut, sale.PayAssumed = taken.Cut, sale.PayAssumed || later && sale.Price != ""
+			sale.Cut, sale.PayAssumed = covers.SharingOf(sale.Region).Cut, sale.PayAssumed || later && sale.Price != ""
 		}
 	}
 	if logged.Source == Assumed || !s.asksTheSame(logged) {
@@ -216,6 +213,17 @@ func (h History) overruled(logged Stretch) Stretch {
 		s.Product = logged.Product
 	}
 	return s.led()
+}
+
+// coversOf returns the stretch whose covers, groups and cut a declaration of a logged one has, unless it gives its own.
+func (h History) coversOf(logged Stretch) Stretch {
+	if doubt := slices.IndexFunc(h.forgotten, holding(logged.From)); doubt >= 0 {
+		logged = h.Logged().At(h.forgotten[doubt].To)
+	}
+	if !logged.ByRegion() { // the log of that time has only a total, or had not begun
+		return h.Logged().At(unit.LastUTC)
+	}
+	return logged
 }
 
 // takePay gives a declaration's sales the prices and the cut that they lack, and that an earlier one has. It reports whether there were any.

@@ -21,6 +21,7 @@ func (s *Server) continuousRoutes() {
 			return reply(held, nil)
 		})
 	serve(s, route{role: fleet.Operate, pattern: "POST /v1/continuous/results", id: "book-continuous", summary: "Book an auction's results for the continuous product"}, s.bookContinuous)
+	serve(s, route{role: fleet.Authority, pattern: "POST /v1/continuous/declarations", id: "declare-continuous", summary: "State what was sold of it in a past time that the books have wrong"}, s.declareContinuous)
 }
 
 // continuous reads every shard now.
@@ -44,6 +45,26 @@ func (s *Server) withSales(c api.ContinuousReserve, sales contract.ContinuousSal
 	return c
 }
 
+// pricedSales returns a request's sales, unless one has a price that cannot be paid.
+func pricedSales(given []api.ContinuousSale) ([]contract.ContinuousSale, error) {
+	sales := each(given, api.ContinuousSale.Sale)
+	for i, r := range sales {
+		_, unread := r.Price.Lots(r.Share)
+		if err := cmp.Or(unread, pay.CheckCurrency(r.Price)); err != nil {
+			return nil, invalid("result %d: %v", i+1, err)
+		}
+	}
+	return sales, nil
+}
+
+func (s *Server) declareContinuous(ctx context.Context, in *body[api.ContinuousDeclaration]) (*struct{}, error) {
+	sales, err := pricedSales(in.Body.Sales)
+	if err = cmp.Or(err, checkReason(in.Body.Reason)); err != nil {
+		return nil, err
+	}
+	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.ContinuousDeclaration{Sales: sales, Reason: in.Body.Reason}})
+}
+
 type continuousBooking struct {
 	Overselling
 	DryRun bool `query:"dry_run" doc:"Refuse what would be refused, or answer with the sales as they would be, and book nothing."`
@@ -51,12 +72,9 @@ type continuousBooking struct {
 }
 
 func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*body[api.ContinuousReserve], error) {
-	results := each(in.Body.Results, api.ContinuousSale.Sale)
-	for i, r := range results {
-		_, unread := r.Price.Lots(r.Share)
-		if err := cmp.Or(unread, pay.CheckCurrency(r.Price)); err != nil {
-			return nil, invalid("result %d: %v", i+1, err)
-		}
+	results, err := pricedSales(in.Body.Results)
+	if err != nil {
+		return nil, err
 	}
 	held := s.continuous(ctx)
 	if in.DryRun {
@@ -67,7 +85,7 @@ func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*bo
 		}
 		return reply(s.withSales(held, booked), s.hearFrom(ctx, config, config.Giving(&fleet.Propose{Continuous: results}, now)))
 	}
-	err := s.recordContinuous(ctx, results, held, in.Oversell)
+	err = s.recordContinuous(ctx, results, held, in.Oversell)
 	return reply(s.withSales(held, s.cfg.FleetConfig().Continuous), err)
 }
 

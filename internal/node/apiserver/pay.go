@@ -125,12 +125,12 @@ func (s *Server) reckonContinuous(ctx context.Context, config *fleet.Config, spa
 	if err := s.refuseDeletedLog(span.From); err != nil {
 		return nil, err
 	}
-	q := quarters.LogQuery{Period: period, Edges: pay.Edges(span, past.Sales), Clocks: books.Floors.Clocks}
+	q := quarters.LogQuery{Period: period, Edges: pay.Edges(span, past.Sales, past.Contracts), Clocks: books.Floors.Clocks}
 	logs, err := askEach(ctx, config.Topology.Shards(), func(ctx context.Context, id shard.ID) (quarters.Log, error) { return s.cfg.Shards.Log(ctx, id, q) })
 	if err != nil {
 		return nil, err
 	}
-	return new(pay.Continuous(q.Edges, config.Topology.Regions, past.Sales, books.Sales, logs, s.now())), nil
+	return new(pay.Continuous(q.Edges, config.Topology.Regions, past.Sales, past.Contracts, logs, s.now())), nil
 }
 
 type holdersQuery struct {
