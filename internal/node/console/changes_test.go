@@ -115,12 +115,22 @@ func (s shift) sellNumbersAsPeopleTypeThem() {
 // With no block, what is sold is one step, from now until the end of tomorrow.
 func (s shift) readTheStepUnderThePointer() {
 	at := func(across float64) string {
-		s.ReadUnderPointer("nav", 0.5, ".ahead .key > b", "^$")
-		return s.ReadUnderPointer(".ahead .u-over", across, ".ahead .key > b", "^at ")
+		s.Hover("nav", 0.5)
+		s.Await(".ahead .key:has(> b:empty)", "")
+		s.Hover(".ahead .u-over", across)
+		return s.Await(".ahead .key > b", "^at ")
 	}
 	if left, right, later := at(0.1), at(0.9), at(0.1); right != left && right != later {
 		s.Errorf("a step that begins %s reads as the one %s", left, right)
 	}
+	// V3005. An alarm's banner resizes the plot in this way, and that makes a new chart.
+	s.Eval(`(() => {
+		document.querySelector(".ahead .u-over").classList.add("old");
+		document.querySelector(".ahead .key > b").textContent = "";
+		document.querySelector(".ahead .plot").style.marginRight = "20px";
+	})()`)
+	s.Await(".ahead .u-over:not(.old)", "")
+	s.Await(".ahead .key > b", "^at ")
 }
 
 func (s shift) bookAndCancelBesideOtherSales() {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -139,19 +138,6 @@ func (tab *Tab) Hover(selector string, across float64) {
 	tab.t.Helper()
 	x, y := tab.place(selector, across)
 	tab.must("hover over "+selector, chromedp.Do(tab.ctx, chromedp.MouseEvent("mouseMoved", x, y)))
-}
-
-// ReadUnderPointer hovers until told picks some text that matches the pattern, and returns it. The pointer follows
-// what the selector picks, as a person's would when an alarm's banner pushes the page down.
-func (tab *Tab) ReadUnderPointer(selector string, across float64, told, pattern string) (text string) {
-	tab.t.Helper()
-	matches := regexp.MustCompile(pattern).MatchString
-	tab.eventually("point at "+selector+" until "+told+" matches "+pattern, func() bool {
-		tab.Hover(selector, across)
-		text = tab.Eval(fmt.Sprintf("document.querySelector(%q).innerText", told))
-		return matches(text)
-	})
-	return text
 }
 
 func (tab *Tab) place(selector string, across float64) (x, y float64) {

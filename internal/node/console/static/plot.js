@@ -31,6 +31,17 @@ export function plot({ title, lines, x, y, sync = undefined, onSelect = undefine
     readings.at(-1).textContent = at == null ? "" : `at ${x.text(u.data[0][at])}`;
   }
 
+  let pointer;
+  box.addEventListener("mousemove", (event) => (pointer = event));
+  box.addEventListener("mouseleave", () => (pointer = undefined));
+
+  function point() {
+    if (!chart || !pointer) return;
+    const area = chart.over.getBoundingClientRect();
+    const [left, top] = [pointer.clientX - area.left, pointer.clientY - area.top];
+    if (left >= 0 && left <= area.width && top >= 0 && top <= area.height) chart.setCursor({ left, top }, true, true);
+  }
+
   // Fonts and gutters follow the page's size, so a resize makes a new chart.
   const watcher = new ResizeObserver(() => {
     chart?.destroy();
@@ -53,6 +64,8 @@ export function plot({ title, lines, x, y, sync = undefined, onSelect = undefine
         setSelect: [(u) => u.select.width > 0 && onSelect?.(...[0, u.select.width].map((px) => u.posToVal(u.select.left + px, "x")))],
       },
     }, columns, box);
+    // A pointer that stays still tells the new chart nothing. uPlot lays itself out in a microtask.
+    queueMicrotask(point);
   });
   watcher.observe(box);
 
