@@ -116,7 +116,7 @@ So from a lease before then, a renewal outlasts that peak. A third dip keeps the
 Only leases that end with the peak would be safe. The loads come back in its last 8 s, so those leases would shrink to a second or two, and any election would end them. We did not build that, so by the checker's reading the gap is a trade-off, and not forced.
 If the second dip comes just after the lease, there is no second peak, and the gap is forced without any cut. **So the trial `products` will break line 15 again** in most draws that turn the east to `nordic-fcr-d-up`, which is one in three.
 
-The first peak's room, which the product does use, is open to the same argument in its last lease. It fades slowly in the checker. A second reader played seven cuts against it, and found no breach within a cut, but [one as the cut heals](bugs/V2230-a-region-refills-beside-loads-that-are-off.md), which is mended. Of 80 drawn plays, [one breaks the promise within a cut](bugs/V2231-plans-outlast-the-first-peak-in-a-cut.md).
+The first peak's room, which the product does use, is open to the same argument in its last lease. It fades slowly in the checker. A second reader played seven cuts against it, and found no breach within a cut, but [one as the cut heals](bugs/V2230-a-region-refills-beside-loads-that-are-off.md), which is mended. Drawn plays then [broke the promise within a cut](bugs/V2231-plans-outlast-the-first-peak-in-a-cut.md), so leases in that room now end with it.
 
 **The warning.** `contract_short` went by the fleet's sum, in which the others' surplus hid the east. It now also names each region that is under 97% with its loans.
 We first made that an alarm too. Recording it changed the course of 8 schedules in 18, so it is only a warning of `capacity` and `status`. The region's alarm is still that of its cause, which here is a notice for five minutes.

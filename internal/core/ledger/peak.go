@@ -10,6 +10,9 @@ import (
 // peakPeriod is the least for which a peak is remembered. Promise 5 counts old responses at their peak for far longer.
 const peakPeriod = 4 * time.Second
 
+// OldestPeak is the most.
+const OldestPeak = 2 * peakPeriod
+
 // A Peak is the most that some watts have been, in the present peakPeriod of a shard's age and in the one before.
 type Peak struct {
 	period        int64

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"prearm/internal/core/ledger"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -25,6 +26,8 @@ type Budget struct {
 	Split bool
 	// Beside is how far an earlier product's curves may take the watts in force over the ceiling.
 	Beside unit.Watts
+	// Overdraft says when that room ends, if a lease could outlast it.
+	Overdraft ledger.Overdraft
 	// Change, unless zero, is a change of product whose earlier plans may still be in force.
 	Change Change
 	// Spill is what a dip would get beside this shard's plans, for which they are to leave room in the buyer's tolerance.

@@ -16,9 +16,10 @@ import (
 
 // returning is what the shard knows of such responses.
 type returning struct {
-	// peak is the most that surely ran since their release. It stands as the limit until the shard has the given age.
-	peak  unit.Watts
-	until time.Duration
+	// peak is the most that surely ran since their release. It stands as the limit until a time on the fast clock.
+	// It is given up a check-in interval before that, so no lease that ends with it is shorter.
+	peak unit.Watts
+	ends unit.Instant
 	// The slots before gone will be over within the change's one lease, in which the larger contract is the limit.
 	gone plan.Slot
 }
@@ -28,7 +29,7 @@ type returning struct {
 // misses keeps the loads off for longer than that stands (promise 5).
 func (s *Shard) noteReturning() {
 	l, a, r := &s.ledger, &s.assignment, &s.returning
-	if r.gone = 0; l.Foreign() == 0 || s.log.Age >= r.until || s.silent() {
+	if r.gone = 0; l.Foreign() == 0 || r.ends.Sub(l.Now.Fast) <= a.Terms.LongestInterval() || s.silent() {
 		*r = returning{}
 	}
 	age := l.Now.Fast.Sub(s.calm.until)
@@ -38,21 +39,28 @@ func (s *Shard) noteReturning() {
 	if forms, _ := l.LeftoversByForm(a.Terms.Product); slices.ContainsFunc(forms, func(f ledger.Leftover) bool { return f.Form.Rules.Manner == plan.Timed }) {
 		return
 	}
-	window := plan.RestoreWindow
-	if a.SlowRestore {
-		window = plan.ReturnWindow
-	}
+	window := s.restoreWindow()
 	slotAt := func(sinceRelease time.Duration) plan.Slot {
 		return plan.Slot(min(plan.Slots*min(max(0, sinceRelease), window)/window, time.Duration(plan.LastSlot)))
 	}
-	calm := s.calm.length + age
-	if running := l.ResponsesFrom(slotAt(calm)) - max(0, l.Responses.Total-l.Foreign()) - l.Stuck - l.Headroom; running > r.peak {
-		r.peak, r.until = running, s.log.Age+max(window, a.Terms.Lease)-a.Terms.LongestInterval()
+	calm := s.calm.length + age // which is the least that it can be
+	if running := l.ResponsesFrom(slotAt(calm+noticeDelay)) - max(0, l.Responses.Total-l.Foreign()) - l.Stuck - l.Headroom; running > r.peak {
+		r.peak, r.ends = running, l.Now.Fast.Add(s.peakStands())
 	}
 	if left := s.swapLeft(); left > 0 {
 		r.gone = slotAt(calm - plan.ReleaseDwell + left)
 	}
 }
+
+func (s *Shard) restoreWindow() time.Duration {
+	if s.assignment.SlowRestore {
+		return plan.ReturnWindow
+	}
+	return plan.RestoreWindow
+}
+
+// peakStands returns for how long promise 5 counts old responses at their peak.
+func (s *Shard) peakStands() time.Duration { return max(s.restoreWindow(), s.assignment.Terms.Lease) }
 
 // room returns how far the watts in force may be over a ceiling.
 func (r returning) room(l *ledger.Ledger, ceiling unit.Watts) unit.Watts {
@@ -60,9 +68,9 @@ func (r returning) room(l *ledger.Ledger, ceiling unit.Watts) unit.Watts {
 }
 
 func (r returning) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, r.peak), r.until), r.gone)
+	return wire.Uint(wire.Uint(wire.Uint(b, r.peak), r.ends), r.gone)
 }
 
 func readReturning(r *wire.Reader) returning {
-	return returning{unit.Watts(r.Uint()), time.Duration(r.Uint()), plan.Slot(r.UpTo(uint64(plan.LastSlot)))}
+	return returning{unit.Watts(r.Uint()), unit.Instant(r.Uint()), plan.Slot(r.UpTo(uint64(plan.LastSlot)))}
 }
