@@ -38,6 +38,8 @@ type Budget struct {
 	Gathering bool
 	// HasLent says that some of its share is with other shards.
 	HasLent bool
+	// HandingOver says that a hand-over is under way in its market.
+	HandingOver bool
 	// FillCeiling asks for plans nearly up to the ceiling, or to the most that the buyer pays for in full, because much of the fleet's
 	// ceiling is held by plans that a new dip could not count on, or the product wants a surplus.
 	FillCeiling bool

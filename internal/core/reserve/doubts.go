@@ -34,8 +34,9 @@ func takenOver(readings []Reading, in func(region string) bool) (watts unit.Watt
 }
 
 // warnOfDoubts speaks of silent homes only once they are more than shards keep room for.
-func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
-	exposed, sold, planned := make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts), make(map[contract.Product]unit.Watts)
+func warnOfDoubts(w *health.Warnings, c *api.Capacity, groups map[string]string) {
+	marketOf := func(r *api.Region) handover.Market { return handover.Market{Group: groups[r.Name], Product: r.Product} }
+	exposed, sold, planned := make(map[handover.Market]unit.Watts), make(map[handover.Market]unit.Watts), make(map[handover.Market]unit.Watts)
 	for _, r := range c.Regions {
 		if r.AssumedIdle > max(r.Share, r.ShareLimit).Percent(handover.SensorPercent) {
 			w.Add("assumed_idle", api.Notice, r.Name, "Nothing: it ends once those homes are heard, or a sustain time after their leases.",
@@ -51,14 +52,15 @@ func warnOfDoubts(w *health.Warnings, c *api.Capacity) {
 			w.Add("loan_unknown", api.Notice, r.Name, "Nothing: it is known once that region's shards have answered for the new contract.",
 				"What %s covers for others is unknown: it may have taken up to %.3f MW before it heard that its cover had shrunk.", r.Name, r.Borrowed.MW())
 		}
-		exposed[r.Product], sold[r.Product] = exposed[r.Product]+r.Lapsed, sold[r.Product]+r.Share
-		planned[r.Product] += r.Planned
+		m := marketOf(&r)
+		exposed[m], sold[m], planned[m] = exposed[m]+r.Lapsed, sold[m]+r.Share, planned[m]+r.Planned
 	}
 	for _, r := range c.Regions {
-		share, lapsed := sold[r.Product], exposed[r.Product]
+		m := marketOf(&r)
+		share, lapsed := sold[m], exposed[m]
 		// Loads cannot give way in part, so less than the usual room may have been made.
 		noRoom := lapsed > planner.RoomForFallbacks(r.Product, share) ||
-			lapsed > share.Percent(contract.TolerancePercent) && planned[r.Product]+lapsed > planner.Tolerated(r.Product, share)
+			lapsed > share.Percent(contract.TolerancePercent) && planned[m]+lapsed > planner.Tolerated(r.Product, share)
 		if r.Lapsed > 0 && share > 0 && noRoom && r.Armed+r.Lent+r.Lapsed > planner.Tolerated(r.Product, r.Share) {
 			w.Add("fallbacks_beside_plans", api.Notice, r.Name, "Bring those homes back, or revoke them if they are gone. A fallback_percent of 5 avoids it, or of 3 with few batteries.",
 				"Homes in %s whose leases have ended would add %.3f MW to a dip if they have power, and nothing if they have none. Nobody can tell which, and plans cannot suit both, so a dip might not be paid in full.",

@@ -92,6 +92,19 @@ func TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf(t *testing.T) {
 	}
 }
 
+func TestFallbacksAreWeighedAgainstTheirOwnGroupsShares(t *testing.T) {
+	for group, warned := range map[string]bool{"": false, "SE4": true} {
+		config := sellingEach(unit.Megawatt)
+		config.Rollout.Ordered.Groups = map[string]string{"south": group, "east": group}
+		lapsed := shard.Summary{Shard: 1, Spill: shard.Spill{Fallbacks: 100 * unit.Kilowatt}}
+		lapsed.Floor[0] = unit.Megawatt
+		c := capacityOf(config, []Reading{{Region: "north", Heard: true, Summary: lapsed}, {Region: "south", Heard: true, Summary: shard.Summary{Shard: 2}}}, 1)
+		if words := wordsOf(c, "fallbacks_beside_plans"); (words != "") != warned {
+			t.Errorf("with the others in group %q, the warning is %q", group, words)
+		}
+	}
+}
+
 func TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf(t *testing.T) {
 	for withheld, want := range map[unit.Watts]string{
 		0: "",

@@ -54,7 +54,7 @@ func reserveWarnings(c *api.Capacity, readings []Reading, rollout *fleet.Rollout
 	}
 	warnOfWithheld(&w, c.Regions, readings)
 	warnOfCaptives(&w, c.Regions, readings)
-	warnOfDoubts(&w, c)
+	warnOfDoubts(&w, c, rollout.Ordered.Groups)
 	warnOfSpill(&w, rollout)
 	warnOfSuspects(&w, c.Fleet.Devices, readings)
 	if c.Change != nil {

@@ -22,7 +22,7 @@ func (s *Shard) scheduleNext(c *contact, a *ledger.Account, d cadence.Draw, crow
 		// A gap stays open until a device with spare power checks in, so in a small shard those check
 		// in more often.
 		period = min(period, max(2*recallDelay, time.Duration(s.roster.Served())*maxCheckInGap))
-		if s.loans.fleetHandingOver || s.loans.recalling || s.waitsToFill() {
+		if s.loans.marketHandingOver || s.loans.recalling || s.waitsToFill() {
 			period = min(period, max(2*recallDelay, handover.SpareCheckIn(s.assignment.Terms.CheckIn)))
 		}
 	}

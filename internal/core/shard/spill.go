@@ -57,7 +57,7 @@ func (s *Shard) doubled() unit.Watts {
 type othersSpill struct {
 	// lenders is its part of its lenders' [Spill.Plans].
 	lenders unit.Watts
-	// doubled and shares add up the other shards that sell its product.
+	// doubled and shares add up the other shards of its market.
 	doubled, shares unit.Watts
 }
 
@@ -74,14 +74,14 @@ func (s *Shard) hearSpill(neighbours []Neighbour) (sum othersSpill) {
 		if slices.ContainsFunc(s.loans.accounts, func(l Loan) bool { return l.Lender == n.Shard && l.Outstanding() > 0 }) {
 			sum.lenders += n.Spill
 		}
-		if n.Product == s.assignment.Terms.Product {
+		if n.Market() == s.assignment.Market() {
 			sum.doubled, sum.shares = sum.doubled+n.Doubled, sum.shares+n.Share
 		}
 	}
 	return sum
 }
 
-// spilt returns [planner.Budget.Spill]. The buyer scores all of a product together, so each of its shards makes way for
+// spilt returns [planner.Budget.Spill]. The buyer scores all of a market together, so each of its shards makes way for
 // the same part of the fallbacks, and none comes nearer to its 97% than it must. Loads give way where batteries cannot.
 // A shard that awaits its share has had the room kept from it already.
 func (s *Shard) spilt(target unit.Watts) unit.Watts {

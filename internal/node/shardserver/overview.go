@@ -20,7 +20,7 @@ type overview struct {
 	made unit.Instant
 	// calm and rest have the evidence for each band that some shard needs.
 	calm, rest map[plan.Band]ledger.Calm
-	// totals has the shares, what is overdue and the doubled fallbacks of all the shards, by epoch and product.
+	// totals has the shares, what is overdue and the doubled fallbacks of all the shards, by epoch and market.
 	totals []shard.Neighbour
 	// parties are the shards that some summary has in a loan.
 	parties    map[shard.ID]bool
@@ -41,7 +41,7 @@ func (n *news) overview(now unit.Instant) *overview {
 		i := totalOf(o.totals, &b.Assignment)
 		if i < 0 {
 			i = len(o.totals)
-			o.totals = append(o.totals, shard.Neighbour{Shard: shard.AllOthers, Epoch: b.Assignment.Epoch, Product: b.Assignment.Terms.Product})
+			o.totals = append(o.totals, shard.Neighbour{Shard: shard.AllOthers, Epoch: b.Assignment.Epoch, Product: b.Assignment.Terms.Product, Group: b.Assignment.Group})
 		}
 		o.totals[i].Doubled += b.Spill.Doubled
 		o.totals[i].Share += b.Assignment.Share
@@ -98,5 +98,5 @@ func (o *overview) others(own *shard.Summary) []shard.Neighbour {
 
 // totalOf returns which of the totals counts a shard, or -1.
 func totalOf(totals []shard.Neighbour, a *directive.Assignment) int {
-	return slices.IndexFunc(totals, func(t shard.Neighbour) bool { return t.Epoch == a.Epoch && t.Product == a.Terms.Product })
+	return slices.IndexFunc(totals, func(t shard.Neighbour) bool { return t.Epoch == a.Epoch && t.Market() == a.Market() })
 }
