@@ -1,6 +1,8 @@
 # C491: loads that draw just over their ratings can give over 105%
 
-Fixed in part. The rest is said, and [only some of it is proved to have no fix](checker.md#five-arguments-that-no-fix-exists). Plans always leave room for every load to draw 5% more. A load that has once been seen over its rating counts for 105% of it in every ceiling.
+- **Status.** Mended wherever [batteries can carry the share](#batteries-first). [The rest has no fix](#why-the-rest-has-no-fix).
+
+Plans always leave room for every load to draw 5% more. A load that has once been seen over its rating counts for 105% of it in every ceiling.
 The room for the others is spent only to stay armed, and the warning `ratings_trusted` then gives the watts at stake. `shard.TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf` tests all three.
 
 - **Found by** a reviewer of the fix of [C239](C239-relays-that-rise-together-in-a-cut.md), by reading.
@@ -45,9 +47,14 @@ Its test has 1,200 homes that sell 500 W each, and cover for 400 that are cut of
 | the least that could be delivered | 100% | 100% |
 | what batteries hold, of their offers | 39 to 42% | 60 to 64% |
 
-It is not in the product. Every dip would drain the batteries half as much again, to avoid a quarter of a percent for a moment, and only where ratings are false.
-It fails three tests of `shard`: one of even duty, and two that need loads to hold plans. It also changed the course of 10 drawn schedules of 12, though all passed.
-Acting only once a hand-over begins would cost less duty, and was not built: a load makes way only at its check-in, and [keeping the room instead](#why-the-rest-has-no-fix) slows the hand-over. So this part stays open.
+That is not in the product, since every dip would drain the batteries half as much again.
+
+**The product does it from a hand-over's start,** which is two check-ins into a cut, and four before the first lease ends. While batteries offer 105% of a shard's target, its loads stand by, and it keeps their margin until they have gone (`planner.Budget.batteriesFirst`). While its own homes are coming back, loads may still fill the gap.
+`shard.TestAHandOverWithBatteriesToSpareTrustsNoRating` is the test above. In 12 seeds no dip could get too much, and the south kept 99.7%. Outside a hand-over the batteries hold 38 to 42% of their offers, as before.
+
+**What failed.** With the margin kept only in the planner's marks, all three seeds were over, by up to 4.2 kW for 0.3 s. Batteries were raised while the loads that they replaced had yet to hear. So the margin now comes off the room under the ceiling too.
+
+**Cost.** A dip in a hand-over is carried by batteries alone, where they can. Each load changes its plan twice more.
 
 ## The near misses
 

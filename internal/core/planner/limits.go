@@ -60,7 +60,7 @@ func (d *decision) fit(want unit.Watts) plan.Curve {
 func (d *decision) room(form plan.Curve) unit.Watts {
 	own := d.kept()
 	own.Limit -= d.OtherProducts + d.Kept
-	size := d.Beside + d.kept().ceiling()
+	size := d.Beside + d.kept().ceiling() - d.marginOfLeavers()
 	// It would respond at once, beside responses that no plan can cut. A load may be all that can fill a gap, unless the product is changing.
 	if d.a.Frozen && (!d.a.Switched || d.others.Leftovers(d.Product) > 0) {
 		size = min(size, d.kept().paidInFull()-d.Spill+d.others.Headroom)

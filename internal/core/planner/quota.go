@@ -13,7 +13,9 @@ import (
 
 // quota returns how much of the target the loads take turns at.
 func (d *decision) quota() unit.Watts {
-	if admission.LoadsPart(d.Product) == whole || !d.follows() {
+	limited := admission.LoadsPart(d.Product) < whole && d.follows()
+	standBy := d.batteriesFirst(d.others) && !d.Gathering // while its own homes come back, whichever is first fills the gap
+	if !limited && !standBy {
 		return 2 * d.Target
 	}
 	return d.Target.Percent(high - Aim)
