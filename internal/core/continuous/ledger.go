@@ -129,6 +129,15 @@ func (l *Ledger) MayHold(position int) bool {
 	return position < len(l.homes) && max(l.homes[position].held.watts, l.homes[position].sent.watts) > 0
 }
 
+// Reserved returns how much of a home's rating its plan for dips must leave: its share, or the room that it was told to keep for one.
+func (l *Ledger) Reserved(position int) unit.Watts {
+	if position >= len(l.homes) {
+		return 0
+	}
+	h := &l.homes[position]
+	return max(h.held.watts, h.sent.watts, h.room)
+}
+
 // AtRest reports whether time alone can change nothing.
 func (l *Ledger) AtRest() bool {
 	return l.heard == 0 && l.doubtUntil == 0 && l.account.Held() == l.account.Usable()
@@ -171,12 +180,22 @@ func (l *Ledger) noteTheft(returnTimeout time.Duration) {
 	l.floor = 0
 }
 
-// Close takes out a home that the shard no longer serves. Its plan stays in the ceiling until its lease ends.
+// Close takes out a home that may be asked for nothing. Its plan stays in the ceiling until its lease ends.
 func (l *Ledger) Close(position int) {
 	if position < len(l.homes) {
 		h := &l.homes[position]
 		l.count(h, -1)
 		h.offer, h.reach = 0, 0
+		l.putBack(h)
+	}
+}
+
+// Restart empties the account of a home that has begun a new boot. It keeps no plan on its disk, and may never speak of the product again (promise 2).
+func (l *Ledger) Restart(position int) {
+	if position < len(l.homes) {
+		h := &l.homes[position]
+		l.count(h, -1)
+		*h = home{heardUntil: h.heardUntil}
 		l.putBack(h)
 	}
 }

@@ -48,8 +48,16 @@ type Setting struct {
 type Home struct {
 	// Rating bounds what it can have in force, and Most what it may be asked for. That is zero for a load, or a home that is benched.
 	Rating, Most unit.Watts
+	// InForce is what it may have in force for dips, and Planned what it will have once it has taken this reply. Those come out of Most.
+	InForce, Planned unit.Watts
 	// Leaving says that it is moving to another shard.
 	Leaving bool
+}
+
+// left returns the most that a continuous plan may have beside the other. Both travel in one reply, so a share that the
+// home holds can stay beside a cut of the other. It rises only into what is free already.
+func (h Home) left(held unit.Watts) unit.Watts {
+	return max(0, h.Most-h.InForce, min(held, h.Most-h.Planned))
 }
 
 // Begin comes after [Ledger.Advance], and before the entry's check-ins. It returns the room that the plans no longer need.
@@ -76,7 +84,7 @@ func (l *Ledger) CheckIn(position int, q *checkin.Request, about Home, next time
 	defer l.putBack(h)
 	known := h.heardUntil != 0
 	l.hear(h, s, about.Rating)
-	h.offer, h.reach, h.heardUntil = min(s.Offer, about.Most), min(s.Reach, about.Most), l.after(l.setting.Assignment.Terms.Lease)
+	h.offer, h.reach, h.heardUntil = min(s.Offer, about.left(h.held.watts)), min(s.Reach, about.Most), l.after(l.setting.Assignment.Terms.Lease)
 	if about.Leaving {
 		h.reach = 0
 	}

@@ -56,9 +56,10 @@ type home struct {
 type Home struct {
 	ID       checkin.DeviceID
 	Position int
-	Rating   unit.Watts
-	// Proved says that the request is known to be its own, and Benched that it is paid nothing just now.
-	Proved, Benched bool
+	// Rating is the highest that it has had, by which its trace is believed. Most is what it may be asked for now: see [Book.NoteBound].
+	Rating, Most unit.Watts
+	// Proved says that the request is known to be its own.
+	Proved bool
 }
 
 // home returns the one at a position, which from now on is known to offer the product.
@@ -93,6 +94,7 @@ func (b *Book) Take(from Home, q *checkin.Request, log *logbook.Book) (saved boo
 	for i := range q.Tallies {
 		b.weigh(from, &q.Tallies[i], log)
 	}
+	h.paid.dropBounds()
 	return true
 }
 

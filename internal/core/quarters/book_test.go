@@ -85,7 +85,7 @@ func (r *rig) runUntil(since time.Duration) {
 }
 
 func (r *rig) take(position int, q checkin.Request) bool {
-	return r.book.Take(Home{ID: r.members.ID(position), Position: position, Rating: rating, Proved: true}, &q, &r.log)
+	return r.book.Take(Home{ID: r.members.ID(position), Position: position, Rating: rating, Most: rating, Proved: true}, &q, &r.log)
 }
 
 func (r *rig) hold(position int, share unit.Watts) {

@@ -48,6 +48,7 @@ func earnedIn(era checkin.Era) checkin.ShardID {
 type Parcel struct {
 	paidUntil unit.UTC
 	stays     []stay
+	bounds    []bound
 }
 
 // Pack returns the parcel of a home that is leaving this shard.
@@ -61,6 +62,9 @@ func (b *Book) Pack(position int, shard checkin.ShardID) Parcel {
 		if s.until > own.until && len(p.stays) < mostStays-1 {
 			p.stays = append(p.stays, stay{s.shard, s.until - back})
 		}
+	}
+	for _, earlier := range own.bounds {
+		p.bounds = append(p.bounds, bound{earlier.until - back, earlier.most})
 	}
 	p.stays = append(p.stays, stay{shard, unit.LastUTC}) // this one lasts until it is adopted
 	return p
@@ -76,6 +80,9 @@ func (b *Book) Adopt(position int, p Parcel, log *logbook.Book) {
 	for _, s := range p.stays {
 		own.stays = append(own.stays, stay{s.shard, steady(s.until)})
 	}
+	for _, earlier := range p.bounds {
+		own.bounds = append(own.bounds, bound{steady(earlier.until), earlier.most})
+	}
 	b.home(position, log).paid = own
 }
 
@@ -84,13 +91,19 @@ func (p Parcel) Append(b []byte) []byte {
 	if p.paidUntil == 0 {
 		return b
 	}
-	return wire.List(wire.Uint(b, p.paidUntil), p.stays, appendStay)
+	if b = wire.List(wire.Uint(b, p.paidUntil), p.stays, appendStay); p.bounds != nil {
+		b = appendBounds(b, p.bounds)
+	}
+	return b
 }
 
 // ReadParcel reads what [Parcel.Append] wrote.
 func ReadParcel(r *wire.Reader) (p Parcel) {
 	if r.More() {
-		p = Parcel{unit.UTC(r.UpTo(uint64(unit.LastUTC))), wire.ReadList(r, readStay)}
+		p = Parcel{paidUntil: unit.UTC(r.UpTo(uint64(unit.LastUTC))), stays: wire.ReadList(r, readStay)}
+	}
+	if r.More() {
+		p.bounds = readBounds(r)
 	}
 	if len(p.stays) > mostStays {
 		r.Fail()

@@ -23,6 +23,8 @@ type paid struct {
 	holeFrom, holeTo unit.UTC
 	// stays are those in other shards of which it may yet send tallies, oldest first.
 	stays []stay
+	// bounds are its earlier ones of which it may yet send tallies, oldest first.
+	bounds []bound
 }
 
 // take returns how much of a time has not been counted, and counts it.
@@ -41,18 +43,24 @@ func (p *paid) take(from, to unit.UTC) (fresh time.Duration) {
 }
 
 func (p paid) append(b []byte) []byte {
-	if b = wire.Int(wire.Int(wire.Flags(wire.Int(b, p.until), p.restored, p.stays != nil), p.holeFrom), p.holeTo); p.stays != nil {
+	if b = wire.Int(wire.Int(wire.Flags(wire.Int(b, p.until), p.restored, p.stays != nil, p.bounds != nil), p.holeFrom), p.holeTo); p.stays != nil {
 		b = wire.List(b, p.stays, appendStay)
+	}
+	if p.bounds != nil {
+		b = appendBounds(b, p.bounds)
 	}
 	return b
 }
 
 func readPaid(r *wire.Reader) (p paid) {
 	p.until = unit.UTC(r.Int())
-	var moved bool
-	r.Flags(&p.restored, &moved)
+	var moved, changed bool
+	r.Flags(&p.restored, &moved, &changed)
 	if p.holeFrom, p.holeTo = unit.UTC(r.Int()), unit.UTC(r.Int()); moved {
 		p.stays = wire.ReadList(r, readStay)
+	}
+	if changed {
+		p.bounds = readBounds(r)
 	}
 	return p
 }

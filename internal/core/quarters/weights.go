@@ -54,10 +54,10 @@ type slot struct {
 func (b *Book) weigh(from Home, t *checkin.Tally, log *logbook.Book) {
 	begin, own := b.setbacks.steady(t.From, log), &b.homes[from.Position].paid
 	fresh := own.take(begin, min(begin.Add(t.Length), b.setbacks.steady(log.Moment(), log).Add(early)))
-	if fresh <= 0 || from.Benched {
+	if fresh <= 0 {
 		return
 	}
-	watts := Weight(t, from.Rating) * unit.Watts(fresh.Milliseconds()) / unit.Watts(t.Length.Milliseconds())
+	watts := Weight(t, own.meanBound(begin, t.Length, from.Most)) * unit.Watts(fresh.Milliseconds()) / unit.Watts(t.Length.Milliseconds())
 	if watts == 0 {
 		return
 	}

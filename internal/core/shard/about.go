@@ -22,7 +22,7 @@ type about struct {
 	unproved bool
 	// oldAgent says that its last whole request was an [admission.OldAgent]'s.
 	oldAgent bool
-	// removed is changed only by [Shard.setRemoved].
+	// removed, like limit, is changed only by [Shard.setService].
 	removed bool
 	// fullUnits and lagMillis are the speeds that it last stated, or zero.
 	fullUnits uint8

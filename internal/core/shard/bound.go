@@ -9,7 +9,7 @@ import (
 )
 
 // A bound is the most that a home may be asked for. Its offer, each of its plans and each of its fallbacks
-// pass through one last, whichever rule chose them.
+// pass through one last, whichever rule chose them. A battery's two plans share it.
 type bound struct {
 	most     unit.Watts
 	switched bool
@@ -21,6 +21,12 @@ func (a bound) of(watts unit.Watts) unit.Watts {
 		return 0
 	}
 	return min(watts, a.most)
+}
+
+// beside returns what is left for dips, beside the watts of a continuous plan.
+func (a bound) beside(continuous unit.Watts) bound {
+	a.most = max(0, a.most-continuous)
+	return a
 }
 
 // rated returns the bound of the rating that the operator last gave the home.

@@ -18,8 +18,9 @@ func (s *Shard) beginContinuous(e *Entry) {
 func (s *Shard) serveContinuous(position int) {
 	c := &s.contacts[position]
 	home := continuous.Home{Rating: c.rating, Leaving: c.travel.Presence() == moves.Leaving}
-	if !c.benched() && !s.ledger.Account(position).Switched {
-		home.Most = c.rated(false).most
+	if a := s.ledger.Account(position); !a.Switched && s.request.Continuous.Product != 0 {
+		home.Most = c.service().most()
+		home.InForce, home.Planned = a.Ceiling().Watts, max(a.Sent.Curve.Watts, a.Holding.Watts)
 	}
 	c.next = s.continuous.CheckIn(position, &s.request, home, c.next)
 }

@@ -10,7 +10,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-func (s *Shard) edit(e *directive.Edit) {
+func (s *Shard) edit(e *directive.Edit, at unit.UTC) {
 	for _, id := range e.Devices {
 		i, ok := s.roster.Find(id)
 		if !ok {
@@ -21,29 +21,16 @@ func (s *Shard) edit(e *directive.Edit) {
 			s.roster.SetTags(i, e.Tags)
 		}
 		if e.Rating > 0 && e.Rating <= checkin.MaxWatts && c.rating != 0 && (e.MayRaise || e.Rating <= s.roster.Rating(i)) {
-			s.rerate(i, e.Rating)
+			s.setService(i, at, func(v *service) { v.rating = e.Rating })
 		}
 		if (e.Remove || e.Return) && c.rating != 0 {
-			s.setRemoved(i, e.Remove)
+			s.setService(i, at, func(v *service) { v.removed = e.Remove })
 		}
 		if e.Forget && (c.rating == 0 || c.travel.Presence() == moves.Leaving) { // after a loss, the shard may have yet to release it again
-			s.setRemoved(i, false)
+			s.setService(i, at, func(v *service) { v.removed = false })
 			s.roster.Forget(i)
 			c.about = about{}
 		}
-	}
-}
-
-// rerate never lowers the member's own rating, by which its plan in force and its unsent reports are still believed.
-func (s *Shard) rerate(position int, rating unit.Watts) {
-	c, highest := &s.contacts[position], s.roster.Rating(position)
-	c.about.limit = 0
-	switch {
-	case rating < highest:
-		c.about.limit = rating
-	case rating > highest:
-		s.roster.Raise(position, rating, &s.log)
-		c.rating = rating
 	}
 }
 

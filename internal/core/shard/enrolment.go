@@ -66,7 +66,7 @@ func (s *Shard) admit(a roster.Applicant, expected int, leastShare unit.Watts) r
 	s.ledger.Open(a.Kind, m.Fallback.Watts)
 	s.roster.Add(m)
 	s.contacts = append(s.contacts, contact{id: a.ID, rating: m.Rating, fallbacks: enrolledWith(m.Fallback), filing: filing.OpenAccount(s.earliestEnrolment())})
-	s.rerate(len(s.contacts)-1, a.Rating) // its earlier reports are still believed up to the higher (promise 8)
+	s.setService(len(s.contacts)-1, s.log.Now, func(v *service) { v.rating = a.Rating }) // its earlier reports are still believed up to the higher (promise 8)
 	s.stays.NoteOrigin(a.ID, &s.contacts[len(s.contacts)-1].travel, s.id, s.log.Index)
 	s.countPooled(len(s.contacts)-1, +1)
 	return m
@@ -107,27 +107,13 @@ func (s *Shard) fallback(a roster.Applicant, expected int, leastShare unit.Watts
 	return roster.FallbackCurve(a.ID, true, a.Rating)
 }
 
-// stopServing takes a member out of the floor and the counts, unless it is out already.
-func (s *Shard) stopServing(i int) {
-	if s.contacts[i].rating == 0 {
-		return
-	}
-	s.countPooled(i, -1)
-	s.contacts[i].rating = 0
-	s.roster.StopServing(i)
-	s.ledger.Close(i)
-	s.continuous.Close(i)
-	s.readings.Drop(i)
-	s.setSuspended(i, false)
-}
-
 func (s *Shard) revoke(id checkin.DeviceID, disown bool, at unit.UTC) error {
 	i, ok := s.roster.Find(id)
 	if !ok {
 		return roster.ErrNotEnrolled
 	}
 	if s.roster.Revoke(i, at, &s.log) {
-		s.stopServing(i)
+		s.setService(i, at, outOfService)
 		s.expireSuspects()
 	}
 	if disown {

@@ -33,6 +33,7 @@ func (s *Shard) obey(o *directive.Order) ([]roster.Member, error) {
 	}
 	s.lastOrder = place
 	s.disownFormer(o.Former)
+	at := s.log.DateOf(o.Obeyed, o.Repeats != directive.Place{})
 	switch {
 	case len(o.Enroll) > 0:
 		if o.Repeats != (directive.Place{}) {
@@ -41,13 +42,13 @@ func (s *Shard) obey(o *directive.Order) ([]roster.Member, error) {
 		defer s.tagNewcomers(o, s.roster.Len())
 		return s.enroll(o.Enroll, o.LeastShare)
 	case len(o.Revoke) > 0:
-		return nil, s.revokeAll(o.Revoke, o.Disown, s.log.DateOf(o.Obeyed, o.Repeats != directive.Place{}))
+		return nil, s.revokeAll(o.Revoke, o.Disown, at)
 	case o.Suspension.Action != 0:
-		return nil, s.applySuspension(o.Suspension)
+		return nil, s.applySuspension(o.Suspension, at)
 	case o.Edit != nil:
-		s.edit(o.Edit)
+		s.edit(o.Edit, at)
 	case o.Transfer != nil:
-		s.transfer(o.Transfer, s.log.DateOf(o.Obeyed, o.Repeats != directive.Place{}))
+		s.transfer(o.Transfer, at)
 	case len(o.Arrivals) > 0:
 		s.stays.DateArrivals(o.Arrivals, &s.log, &s.roster, s.mover)
 	case len(o.Past) > 0:

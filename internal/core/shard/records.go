@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-
 	"prearm/internal/core/earnings"
 	"prearm/internal/core/quarters"
 	"prearm/protocol/checkin"
@@ -12,7 +10,7 @@ import (
 
 func (s *Shard) fileTallies(from *arrival, q *checkin.Request) {
 	c := &s.contacts[from.position]
-	h := quarters.Home{ID: c.id, Position: from.position, Rating: cmp.Or(c.about.limit, c.rating), Proved: from.proved, Benched: c.benched()}
+	h := quarters.Home{ID: c.id, Position: from.position, Rating: c.rating, Most: c.service().most(), Proved: from.proved}
 	from.talliesSaved = s.quarters.Take(h, q, &s.log)
 }
 

@@ -8,6 +8,7 @@ import (
 	"prearm/internal/core/moves"
 	"prearm/internal/core/roster"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 const (
@@ -68,10 +69,13 @@ func (s *Shard) namedSuspects() (named []Suspect) {
 	return named
 }
 
-func (s *Shard) applySuspension(order directive.Suspension) error {
+func (s *Shard) applySuspension(order directive.Suspension, at unit.UTC) error {
+	obey := func(v *service) { v.suspended = order.Action == directive.Suspend }
 	if order.Action == directive.ResumeAll {
 		for position := range s.contacts {
-			s.setSuspended(position, false)
+			if s.contacts[position].suspended {
+				s.setService(position, at, obey)
+			}
 		}
 		return nil
 	}
@@ -79,23 +83,9 @@ func (s *Shard) applySuspension(order directive.Suspension) error {
 	if !ok || s.contacts[position].rating == 0 {
 		return roster.ErrNotEnrolled
 	}
-	s.setSuspended(position, order.Action == directive.Suspend)
+	s.setService(position, at, obey)
 	s.expireSuspects()
 	return nil
-}
-
-func (s *Shard) setSuspended(position int, suspended bool) {
-	c := &s.contacts[position]
-	if c.suspended == suspended {
-		return
-	}
-	c.suspended = suspended
-	if suspended {
-		s.suspended++
-		s.ledger.Withdraw(position)
-	} else {
-		s.suspended--
-	}
 }
 
 // Suspects returns up to limit devices that are suspects or suspended, in order of enrolment. It adds up to as many

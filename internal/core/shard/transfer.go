@@ -67,7 +67,7 @@ func (s *Shard) transfer(t *moves.Transfer, at unit.UTC) {
 		if i, presence := s.presence(id); presence == moves.Ready {
 			c := &s.contacts[i]
 			c.travel.Release(c.suspended)
-			s.stopServing(i)
+			s.setService(i, at, outOfService)
 			s.stays.Depart(id, &c.travel, s.log.Index, at)
 		}
 	}
@@ -110,10 +110,10 @@ func (s *Shard) takeBack(parcels []parcel, at unit.UTC) {
 		}
 		c.travel.CatchUp(&p.contact.travel, p.contact.granted)
 		if p.member.PublicKey == s.roster.Member(i).PublicKey {
-			s.rerate(i, p.member.Rating)
-			s.rerate(i, cmp.Or(p.contact.about.limit, p.member.Rating))
-			s.setSuspended(i, p.contact.travel.LeftSuspended())
-			s.setRemoved(i, p.contact.about.removed)
+			if p.member.Rating > s.roster.Rating(i) { // it has had that rating, whatever its last is
+				s.setService(i, at, func(v *service) { v.rating = p.member.Rating })
+			}
+			s.setService(i, at, func(v *service) { *v = p.service() })
 			s.roster.SetTags(i, p.label.Tags)
 		}
 		s.stays.Arrive(c.id, &c.travel, s.log.Index, at)
@@ -132,6 +132,10 @@ type parcel struct {
 	epoch uint64
 	// tallied says how far its tallies of a continuous product have counted, and where the rest are to earn.
 	tallied quarters.Parcel
+}
+
+func (p *parcel) service() service {
+	return service{cmp.Or(p.contact.about.limit, p.member.Rating), p.contact.travel.LeftSuspended(), p.contact.about.removed}
 }
 
 // pack uses the snapshot's own encodings, so that no part of a device's state can be left behind.
@@ -179,7 +183,6 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	default:
 		return
 	}
-	suspended := c.travel.LeftSuspended()
 	c.id, c.rating, c.voter, c.breaches, c.suspended = m.ID, m.Rating, voter{}, 0, false
 	c.travel.Arrive(c.granted)
 	s.Stubs().Receive(&c.filing, &p.stubs)
@@ -189,8 +192,7 @@ func (s *Shard) adopt(p parcel, at unit.UTC) {
 	c.filing.Shift(s.ledger.Now.Slow, s.log.Age)
 	s.contacts[i] = c
 	s.roster.SetLabel(i, p.label)
-	s.setSuspended(i, suspended)
-	s.setRemoved(i, c.about.removed)
+	s.setService(i, at, func(v *service) { *v = p.service() })
 	s.countPooled(i, +1)
 	s.ledger.Receive(i, p.held, p.sent)
 	s.quarters.Adopt(i, p.tallied, &s.log)
