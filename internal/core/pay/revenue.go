@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"sync"
 	"time"
 
 	"prearm/api"
@@ -131,7 +130,7 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 		s := &r.stretches[n]
 		step := int(s.From.Sub(r.stretches[0].From) / r.step)
 		day, start := s.From.Time().In(zone).Format(time.DateOnly), r.stretches[0].From.Add(time.Duration(step)*r.step)
-		lacking, open := sync.OnceValue(func() map[pool]*lack { return r.lacking(s, prices) }), r.openIn(settlement.Span{From: start, To: start.Add(r.step)})
+		open := r.openIn(settlement.Span{From: start, To: start.Add(r.step)})
 		for i, region := range r.Regions {
 			if only != nil && !slices.Contains(only, region.Region) {
 				continue
@@ -141,16 +140,17 @@ func (r *Reckoning) Takings(zone *time.Location, only ...string) []Takings {
 				continue
 			}
 			earned, caveats := make(purse), open|flag(rate.Undecided, Undecided)|flag(sale.PayAssumed, Estimated)|r.caveatsOf(step, i)
-			own := portion(rate.Payable, min(s.held[i], s.sold(region.Region)), s.counted[i])
+			own := portion(rate.Payable, s.own[i], s.counted[i])
 			if sale.Watts > 0 {
 				prices.ring(earned, sale, own)
 			} else {
 				earned.add("", new(big.Int), 0)
 			}
 			if own < rate.Payable { // cover earns what the sales that it made good do
-				lack := lacking()[poolOf(sale)]
-				for currency, c := range lack.purse {
-					earned.add(currency, scale(c.motes, rate.Payable-own, lack.wattMillis), portion(rate.Payable-own, c.wattMillis, lack.wattMillis))
+				for other, part := range apportion(rate.Payable-own, s.covered[i]) {
+					if part > 0 {
+						prices.ring(earned, s.sale.SaleOf(r.Regions[other].Region), part)
+					}
 				}
 			}
 			all[i].add(pot{s.Span, sale, rate.Held, rate.Payable, r.awaits(start), nil}, start, day, cmp.Or(s.continuous.String(), sale.Product.String()), earned, caveats)
@@ -174,24 +174,6 @@ func flag(is bool, c Caveats) Caveats {
 		return c
 	}
 	return 0
-}
-
-// A lack is what some regions sold and did not hold, and what that would have earned.
-type lack struct {
-	purse
-	wattMillis int64
-}
-
-func (r *Reckoning) lacking(s *stretch, prices till) map[pool]*lack {
-	lacking := make(map[pool]*lack)
-	for i, region := range r.Regions {
-		if sale, short := s.sale.SaleOf(region.Region), s.sold(region.Region)-s.held[i]; short > 0 {
-			l := cmp.Or(lacking[poolOf(sale)], &lack{purse: make(purse)})
-			prices.ring(l.purse, sale, short)
-			l.wattMillis, lacking[poolOf(sale)] = l.wattMillis+short, l
-		}
-	}
-	return lacking
 }
 
 // awaits reports whether tallies are still due for the step that begins at a time.

@@ -22,7 +22,11 @@ type stretch struct {
 	// continuous, unless zero, is the product of all its sales.
 	continuous plan.ContinuousProduct
 	// held and counted are each region's watt-milliseconds: all that it held, and as much of that as was sold.
-	held, counted []int64
+	// own is the part of counted that was of its own sale. The rest made good others' sales: covered has how much of whose, or is nil.
+	held, counted, own []int64
+	covered            [][]int64
+	// pieces say when in the stretch that was held, until it has been counted. With none, it was held evenly.
+	pieces []piece
 	// doubt is how much of a region's counted time depends on covers that are only assumed.
 	doubt []int64
 	// estimated are the regions that may have held more: see [availability.PeriodFloor.Estimated].
@@ -106,6 +110,8 @@ func (all stretches) place(part availability.FloorPart, region int, name string,
 	within := min(part.WattMillis, total(sold))
 	sold, room = apportion(within, sold), apportion(part.WattMillis-within, room)
 	for i := range met {
+		when := settlement.Span{From: max(met[i].From, part.From), To: min(met[i].To, part.To)}
+		met[i].pieces = append(met[i].pieces, piece{when, region, sold[i] + room[i]})
 		if met[i].held[region] += sold[i] + room[i]; estimated {
 			met[i].estimated = append(met[i].estimated, region)
 		}
@@ -125,64 +131,18 @@ func (s *stretch) sold(region string) int64 {
 
 // lostPay reports whether a region is short in a stretch that meets a forgotten time, so that it may have held more than is recorded.
 func (s *stretch) lostPay(region int, name string, forgotten []settlement.Span) bool {
-	return s.held[region] < s.sold(name) && slices.ContainsFunc(forgotten, func(gap settlement.Span) bool { return gap.From < s.To && gap.To > s.From })
+	return s.own[region] < s.sold(name) && slices.ContainsFunc(forgotten, func(gap settlement.Span) bool { return gap.From < s.To && gap.To > s.From })
 }
 
-// Bearing returns the named regions, and those that ever sold in one pool with one of them. No other's floors bear on their pay.
+// Bearing returns the named regions, and those that ever sold in one market with one of them. No other's floors bear on their pay.
 func Bearing(regions []topology.Region, sold []sales.Stretch, named []string) []topology.Region {
 	return slices.DeleteFunc(slices.Clone(regions), func(r topology.Region) bool {
 		return !slices.Contains(named, r.Name) && !slices.ContainsFunc(sold, func(s sales.Stretch) bool {
 			other := s.SaleOf(r.Name)
 			return other.Watts > 0 && slices.ContainsFunc(named, func(name string) bool {
 				own := s.SaleOf(name)
-				return own.Watts > 0 && poolOf(own) == poolOf(other)
+				return own.Watts > 0 && marketOf(own) == marketOf(other)
 			})
 		})
 	})
-}
-
-// A pool is the regions that can cover for each other.
-type pool struct {
-	group   string
-	product contract.Product
-}
-
-func poolOf(sale sales.Sale) pool { return pool{sale.Group, sale.Product} }
-
-// count gives each region what it held of its own sale. What regions of one pool lack together is then made
-// up from what others of them held beyond theirs, as far as those may cover, since a loan is for just that.
-func (s *stretch) count(regions []topology.Region) {
-	type offer struct {
-		pool pool
-		spare
-	}
-	s.counted, s.doubt = make([]int64, len(regions)), make([]int64, len(regions))
-	lacking, beyond, offers := map[pool]int64{}, map[pool]spare{}, make([]offer, len(regions))
-	for i, r := range regions {
-		sale, sold := s.sale.SaleOf(r.Name), s.sold(r.Name)
-		s.counted[i] = min(s.held[i], sold)
-		own, all := s.spareOf(sale, s.held[i]-s.counted[i]), beyond[poolOf(sale)]
-		lacking[poolOf(sale)] += sold - s.counted[i]
-		offers[i], beyond[poolOf(sale)] = offer{poolOf(sale), own}, spare{all.least + own.least, all.taken + own.taken, all.most + own.most}
-	}
-	for i, own := range offers {
-		all := beyond[own.pool]
-		cover := func(given, others int64) int64 {
-			return portion(min(lacking[own.pool], given+others), given, given+others)
-		}
-		s.counted[i] += cover(own.taken, all.taken-own.taken)
-		s.doubt[i] = cover(own.most, all.least-own.least) - cover(own.least, all.most-own.most)
-	}
-}
-
-// A spare is the surplus that may count as cover. If the sale's cover is assumed, the truth lies between least and most.
-type spare struct{ least, taken, most int64 }
-
-func (s *stretch) spareOf(sale sales.Sale, surplus int64) spare {
-	within := func(cover int) int64 { return min(surplus, wattMillis(sale.Watts.Percent(cover), s.From, s.To)) }
-	taken := within(sale.Cover)
-	if sale.CoverAssumed {
-		return spare{0, taken, within(contract.MaxCover)}
-	}
-	return spare{taken, taken, taken}
 }
