@@ -92,7 +92,7 @@ func resold(a, b plainMinute) bool {
 	return a.sold != b.sold || a.ffr != b.ffr || a.forgotten != b.forgotten
 }
 
-// plainCount returns the watt-hours that a region held and can count in the minutes of one sale.
+// plainCount returns the watt-hours that a region held and can count in some minutes of one sale, if it held that evenly.
 func plainCount(sale []plainMinute, r int) float64 {
 	var over [drawnRegions]float64
 	var lacking, beyond float64
@@ -118,7 +118,10 @@ func plainHour(hour []plainMinute, r int) (sold, held, payable, delivered float6
 		for to < len(hour) && !resold(hour[from], hour[to]) {
 			to++
 		}
-		own := plainCount(hour[from:to], r)
+		var own float64
+		for i := from; i < to; i++ {
+			own += plainCount(hour[i:i+1], r)
+		}
 		counted[hour[from].ffr[r]] += own
 		for _, m := range hour[from:to] {
 			sold, held = sold+m.sold[r]/60, held+m.held[r]/60
