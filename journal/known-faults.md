@@ -29,7 +29,7 @@ The [known issues](../docs/known-issues.md) describe the open ones for users. Bu
 | [C239](bugs/C239-relays-that-rise-together-in-a-cut.md) | Cut-off heaters rise together | Fixed, up to their ratings. [C491](bugs/C491-loads-just-over-their-ratings.md) has the rest |
 | [C264](bugs/C264-a-false-response-counted-only-at-the-foot.md) | A false step is counted too deep | Fixed. That caused [C490](bugs/C490-a-false-step-holds-thirty-ratings.md), which is marked |
 | K7 | Mixed products give a shallow dip more | Exempt: promise 5 |
-| K8 | Old plans last a lease from a change's confirmation | No time. Marked: `shard.TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened` |
+| K8 | Old plans last a lease from a change's confirmation | [Mended later](bugs/K8-a-smaller-share-outlasts-a-shortened-lease.md) |
 | K9 | Fallbacks pass 20% until homes hear of a smaller share | Exempt: that promise's own words |
 | [B220](bugs/B220-scored-beyond-the-sustain-time.md) rest | Too much power after the sustain time | Fixed |
 | K10 | Over 2% of cut-off sensors fail, or few homes see a dip | No fix exists. The warning `assumed_idle` gives the watts: `virtual.TestThePlansOfCutOffHomesAreSaidToBeAssumedIdle` |

@@ -224,9 +224,9 @@ func (c *Config) CheckSchedule(next contract.Schedule, now unit.UTC) error {
 	return cmp.Or(next.Check(c.Regions()), next.CheckEnvelope(c.Widest()), c.CheckInTime(next, now))
 }
 
-// CheckInTime refuses to book a smaller block, or an earlier end of one, that plans of an earlier, longer lease would outlast.
+// CheckInTime refuses a smaller share, a smaller block or an earlier end of one, that plans of an earlier, longer lease would outlast.
 // A plan cannot be taken back, so it could not be met within the one lease that a change may take (promise 5).
-// To go back to the standing contract at once is a change of that contract, which takes as long as it must.
+// To end a block at once is not refused, nor is a stand-down: those are the ways out, and take as long as they must.
 func (c *Config) CheckInTime(next contract.Schedule, now unit.UTC) error {
 	lease, end := next.Standing.Lease, c.Rollout.begin(next.Standing, now).LongPlansEnd
 	for _, p := range c.Schedule.Beside(next, now) {
@@ -239,12 +239,30 @@ func (c *Config) CheckInTime(next contract.Schedule, now unit.UTC) error {
 			if p.Before.SameIn(region, p.After) || !c.Rollout.mayExceed(region, p.After.SaleOf(region, next.Standing)) {
 				continue
 			}
-			const why = "cannot be met in time, since plans of a longer lease may be valid until"
 			if p.After.Names(region) {
-				return fmt.Errorf("the block from %v %s %v: begin it at %v or later", p.After.From, why, end, end.Add(-lease))
+				return fmt.Errorf("the block from %v %s %v: begin it at %v or later", p.After.From, tooSoon, end, end.Add(-lease))
 			} else if from > now && last.Names(region) {
-				return fmt.Errorf("the end of %s's block at %v %s %v: end it at %v or later", region, from, why, end, end.Add(-lease))
+				return fmt.Errorf("the end of %s's block at %v %s %v: end it at %v or later", region, from, tooSoon, end, end.Add(-lease))
 			}
+		}
+	}
+	return c.checkStandingInTime(next, now)
+}
+
+const tooSoon = "cannot be met in time, since plans of a longer lease may be valid until"
+
+// checkStandingInTime gives a change that itself shortens the lease the one under which it is made.
+func (c *Config) checkStandingInTime(next contract.Schedule, now unit.UTC) error {
+	lease, end := max(c.Schedule.Standing.Lease, next.Standing.Lease), c.Rollout.LongPlansEnd
+	for _, region := range c.Regions() {
+		old, sale, from := c.Schedule.Standing.SaleOf(region), next.Standing.SaleOf(region), now
+		for b, booked := next.BlockAt(from); booked && b.Names(region) && from < end; b, booked = next.BlockAt(from) {
+			from = b.To
+		}
+		lowers := (sale.Share < old.Share || sale.Product != old.Product) && c.Rollout.mayExceed(region, sale)
+		if lowers && from.Add(lease) < end && !slices.Contains(next.StoodDown, region) {
+			return fmt.Errorf("the new sale of %s %s %v: set it at %v or later, or now with a lease of at least %v",
+				region, tooSoon, end, end.Add(-lease), (end.Sub(now) + time.Second - 1).Truncate(time.Second))
 		}
 	}
 	return nil
