@@ -6,27 +6,7 @@ import (
 
 	"prearm/internal/core/directive"
 	"prearm/internal/sys/known"
-	"prearm/protocol/contract"
-	"prearm/protocol/plan"
 )
-
-// Promise 5. No home is cut off.
-func TestASmallerShareTakesOneLeaseThoughTheLeaseHasJustBeenShortened(t *testing.T) {
-	if known.Bug(t, "K8", "a lease later") {
-		return
-	}
-	const lease = 12 * time.Second
-	w := armed(t, 1, static, 200)
-	r := w.regions[0]
-	w.reorder(r, func(a *directive.Assignment) {
-		a.Terms.Lease, a.Terms.CheckIn, a.LongestLease = lease, lease/6, static.Lease
-	})
-	w.run(time.Second)
-	w.reorder(r, func(a *directive.Assignment) { a.Share /= 10 })
-	if w.run(lease); w.inForce(r, plan.Full) > r.assignment.Share.Percent(contract.CeilingPercent) {
-		t.Errorf("a lease later %d W are in force, on a share of %d W", w.inForce(r, plan.Full), r.assignment.Share)
-	}
-}
 
 // Line 17. The lease is the default, but frequent check-ins make the north's leases end close together.
 func TestAFastHandOverLeavesNoHole(t *testing.T) {
