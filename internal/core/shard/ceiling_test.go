@@ -138,12 +138,17 @@ func (w *world) risen(r *region) (sum unit.Watts) {
 
 // Loads hold about half of each share, and draw their ratings. The north is cut off for a while, and the south covers it.
 func TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf(t *testing.T) {
-	for name, seenOver := range map[string]bool{"never seen over them": false, "once a watt over": true} {
+	for name, c := range map[string]struct{ seenOver, needsLoads bool }{
+		"never seen over them": {}, "once a watt over": {seenOver: true}, "with too few batteries": {needsLoads: true},
+	} {
 		w := newWorld(t, 1, static, 400, 1200)
+		if c.needsLoads {
+			w.drain()
+		}
 		north, south := w.regions[0], w.regions[1]
 		for _, h := range south.homes {
 			h.speaks = func(q *checkin.Request) {
-				if seenOver && !q.AckOnly && h.plan.Version == 0 {
+				if c.seenOver && !q.AckOnly && h.plan.Version == 0 {
 					q.Telemetry = checkin.Telemetry{Given: true, Draw: h.Rating + 1}
 				}
 			}
@@ -161,8 +166,8 @@ func TestARiseOverTheRatingsKeepsUnderTheCeilingOrIsWarnedOf(t *testing.T) {
 		}
 		north.cut = true
 		w.run(3*time.Minute, watch)
-		if unsaid > 0 || seenOver != (said == 0) || least < 97 {
-			t.Errorf("%s: in a hand-over %d W were warned of, %d W more were not, and the south fell to %.1f%%", name, said, unsaid, least)
+		if unsaid > 0 || c.seenOver && said > 0 || c.needsLoads != (over > 0) || least < 97 {
+			t.Errorf("%s: in a hand-over a dip could get %d W too much; %d W were warned of, %d W more were not, and the south fell to %.1f%%", name, over, said, unsaid, least)
 		}
 	}
 }
