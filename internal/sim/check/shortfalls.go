@@ -55,6 +55,36 @@ func (d *device) addDark() {
 	}
 }
 
+// addPowerless adds what forcedByDarkness needs of the home.
+func (d *device) addPowerless() {
+	r, held, back := &d.totals.regions[d.life.Region], int32(0), -forever
+	during := func(total sum, s span, watts int32) {
+		if s.from < s.to {
+			total.add(d.totals.tick(s.from), int64(watts))
+			total.add(d.totals.tick(min(s.to, d.Duration)), -int64(watts))
+		}
+	}
+	for i := range d.moments {
+		m := &d.moments[i]
+		if !m.on {
+			if i > 0 && d.moments[i-1].on && m.from >= back {
+				held = d.moments[i-1].planned
+			}
+			back = min(m.to, d.Duration) + handBackWithin
+		}
+		recovering := span{m.from, min(m.to, back)}
+		during(r.wasHeld, recovering, held)
+		during(r.justBack, recovering, m.couldGive())
+	}
+}
+
+// forcedByDarkness returns how short a region must be because homes have no power, or have only just got it back. That is no more
+// than they held, so a region that was sold beyond its homes is not excused, and no more than its other homes are unable to give.
+func (f *fleet) forcedByDarkness(region, tick int) float64 {
+	r := &f.totals.regions[region]
+	return max(0, min(float64(r.wasHeld[tick]), enough*f.share(region, f.totals.time(tick))-float64(r.able[tick]-r.justBack[tick])))
+}
+
 // heldUnheard returns by when others can have the room of a lease that ends at a time, and of any response under it.
 func (w *world) heldUnheard(expiry time.Duration) time.Duration {
 	held, free := expiry, expiry+handBackWithin
@@ -157,7 +187,7 @@ func (f *fleet) checkShortfallsOf(i int, outages []span, disturbed [][]span, s *
 		if short[tick] = f.shortfall(i, tick) - found.liars; short[tick] <= 0 {
 			continue
 		}
-		held, faults := max(f.heldByOldResponses(i, at, disturbed), lent[tick]), float64(f.totals.regions[i].dark[tick])+unplanned[tick]
+		held, faults := max(f.heldByOldResponses(i, at, disturbed), lent[tick]), max(float64(f.totals.regions[i].dark[tick]), f.forcedByDarkness(i, tick))+unplanned[tick]
 		if emptied.has(at) {
 			faults += max(0, enough*f.share(i, at)-float64(f.totals.regions[i].staying[tick]))
 		}

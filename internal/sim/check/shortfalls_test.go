@@ -50,6 +50,20 @@ func darkFrom(s *story, from, end float64) {
 	}
 }
 
+// darkAlone is darkFrom, in a region whose other homes are able to give only so much. The ten hold no plan once they are back.
+func darkAlone(s *story, others unit.Watts, back, end float64) {
+	darkFrom(s, 1, end)
+	for _, h := range s.homes[:10] {
+		h.facts["on"], h.facts["able again"] = fact{back, (*history.Lane).On}, able(back+0.01, 2000)
+	}
+	for _, h := range s.homes[10:] {
+		h.facts["has no more"] = able(0.5, others)
+	}
+	for _, call := range s.calls {
+		call.Regions[0].Armed = 0
+	}
+}
+
 func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 	for name, c := range map[string]struct {
 		breach string
@@ -71,11 +85,15 @@ func TestAShortfallIsReportedAndNoWorseThanResponsesForce(t *testing.T) {
 				h.facts["asks"], h.facts["cut"], h.facts["takes"] = sent(70, 5, 20), got(70.05, granting(5, 30, plan.Curve{}, 120)), holds(70.1, 30, plan.Curve{})
 			}, 0)
 		}},
-		"while dark homes could be responding": {"", func(s *story) { darkFrom(s, 30, 72) }},
-		"and after that":                       {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 30, 80) }},
-		"or in a dip that their leases missed": {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 1, 72) }},
-		"while borrowers respond":              {"", func(s *story) { lentAndHealed(s, 3, 3.5) }},
-		"for longer":                           {"where running responses hold", func(s *story) { lentAndHealed(s, 7, 7) }},
+		"while dark homes could be responding":  {"", func(s *story) { darkFrom(s, 30, 72) }},
+		"and after that":                        {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 30, 80) }},
+		"or in a dip that their leases missed":  {"where running responses hold 0 W and faults force 0 W", func(s *story) { darkFrom(s, 1, 72) }},
+		"while no other home can stand in":      {"", func(s *story) { darkAlone(s, 1000, 68, 71.9) }},
+		"but not 4.1 s after the power is back": {"at 72.000 s north was 5000 W short", func(s *story) { darkAlone(s, 1000, 68, 72.1) }},
+		"nor with homes to spare":               {"faults force 0 W", func(s *story) { darkAlone(s, 1100, 68, 71.9) }},
+		"nor by more than the dark homes held":  {"was 14000 W short, where running responses hold 0 W and faults force 10000 W", func(s *story) { darkAlone(s, 900, 68, 71.9) }},
+		"while borrowers respond":               {"", func(s *story) { lentAndHealed(s, 3, 3.5) }},
+		"for longer":                            {"where running responses hold", func(s *story) { lentAndHealed(s, 7, 7) }},
 		"and hidden": {"but 50000 W were reported", func(s *story) {
 			lentAndHealed(s, 3, 3.5)
 			s.calls[30].Regions[1].Armed = 50_000
