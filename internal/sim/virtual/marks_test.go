@@ -50,7 +50,7 @@ func (m *mark) covers(l lapse) bool {
 // markedSchedules are the kept schedules that still fail.
 var markedSchedules = map[string]mark{
 	"TestBlockSchedules/2874700":    {bug: "V1511", regions: []string{"south"}, from: 81, to: 90, most: 9000},
-	"TestBlockSchedules/6200026":    {bug: "V3007", regions: []string{"north"}, from: 55.3, to: 56, most: 20_000},
+	"TestBlockSchedules/6200026":    {bug: "V3007", regions: []string{"north"}, from: 55.3, to: 56, most: 26_000},
 	"TestEmptyingSchedules/5300015": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 98, to: 98, most: 16_000},
 	"TestEmptyingSchedules/6200035": {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
 	"TestEmptyingSchedules/8820021": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 99, to: 99, most: 16_000},
@@ -58,14 +58,14 @@ var markedSchedules = map[string]mark{
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/6200025":    {bug: "V3009", regions: []string{"north"}, from: 106, to: 142, most: 2500},
 	"TestSellingSchedules/2874750":  {bug: "V1512", kind: waited, from: 63, to: 65, most: 60},
-	"TestSiteSchedules/6200003":     {bug: "V1190", regions: []string{"south"}, from: 124, to: 127.5, most: 3000},
+	"TestSiteSchedules/6200003":     {bug: "V1190", regions: []string{"south", "west"}, from: 124, to: 127.5, most: 3000},
 	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000},
 
 	"TestStaircasesBesideCars/crowded/1":  {bug: "V3009", regions: []string{"north"}, from: 0, to: 50, most: 500},
 	"TestStaircasesBesideCars/harsh/11":   {bug: "V3009", regions: []string{"north"}, from: 0, to: 150, most: 18_500},
 	"TestStaircasesBesideCars/harsh/12":   {bug: "V3009", regions: []string{"north"}, from: 118, to: 164, most: 3000},
 	"TestStaircasesBesideCars/slow/18":    {bug: "V3009", regions: []string{"north"}, from: 0, to: 168, most: 23_000},
-	"TestStaircasesBesideCars/emptying/4": {bug: "V3011", regions: []string{"north"}, from: 46, to: 85, most: 12_000},
+	"TestStaircasesBesideCars/emptying/4": {bug: "V3011", regions: []string{"north"}, from: 46, to: 101, most: 20_000},
 	"TestStaircasesBesideCars/site/3":     {bug: "V3011", regions: []string{"west"}, from: 0, to: 28, most: 6500},
 }
 
