@@ -37,7 +37,7 @@ func contractBookCommand() *cobra.Command {
 	cmd := remote(&cobra.Command{
 		Use:   "book RESULTS.csv",
 		Short: "Book an auction's results",
-		Long: `Book an auction's results: all of them, or none. A row changes only its own region and time.
+		Long: `Book an auction's results: all of them, or none. A row replaces only what is booked for its own region and time.
 Give each row's times, or its date and the number of its hour, from 1 to 23, 24 or 25.
 For other steps than hours, give a position, and a resolution such as PT15M.
 Rows for the other direction than this fleet's are left out. A region named
@@ -89,8 +89,18 @@ from,to,region,product,mw,price,currency
 			return err
 		}
 		var soldBefore []api.ContinuousSale
-		if dryRun && continuous != nil {
+		if continuous != nil {
 			if soldBefore, err = s.continuousSales(); err != nil {
+				return err
+			}
+		}
+		zone := rows.shownZone()
+		if column, auction := rows.soleAuction(file); auction != "" {
+			would, err := s.book(seller, before.Contract, dips, continuous, oversell, true)
+			if err != nil {
+				return err
+			}
+			if err := refuseOneAuction(column, auction, rebookings(before.Contract, soldBefore, would), zone); err != nil {
 				return err
 			}
 		}
@@ -98,16 +108,19 @@ from,to,region,product,mw,price,currency
 		if err != nil {
 			return err
 		}
+		changes := describeRebookings(rebookings(before.Contract, soldBefore, after), zone, !dryRun)
+		if !dryRun {
+			printLines(s.err, changes)
+		}
 		return s.show(after, func(t table) {
-			zone := cmp.Or(rows.zone, time.UTC)
 			if dips != nil {
-				if printResults(t, dips, *after.ContractStatus, zone); dryRun {
-					printRebooked(t, dipsRebooked(before.Contract, after.Contract, zone))
-				}
+				printResults(t, dips, *after.ContractStatus, zone)
 			}
 			if continuous != nil {
 				printContinuousResults(t, continuous, zone)
-				printRebooked(t, continuousRebooked(soldBefore, after.Continuous.Sales, zone))
+			}
+			if dryRun && changes != nil {
+				t.line("%s", strings.Join(changes, "\n"))
 			}
 			if printStoodDown(t, before); dryRun {
 				t.line("this was a dry run, and nothing was booked")
@@ -121,40 +134,6 @@ from,to,region,product,mw,price,currency
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what would be booked or refused, and which booked sales would change")
 	oversellFlag(cmd, &oversell)
 	return cmd
-}
-
-// shownRebookings is enough to show that a file is of the wrong days.
-const shownRebookings = 10
-
-// dipsRebooked says how a booking changes each sale for dips that was booked already.
-func dipsRebooked(before, after api.Contract, zone *time.Location) (changes []string) {
-	now := unit.FromTime(time.Now())
-	old, next := scheduleOf(before, now), scheduleOf(after, now)
-	describe := func(b contract.Block, region string) string {
-		sale := b.SaleOf(region, old.Standing)
-		return strings.TrimSuffix(fmt.Sprintf("%g MW of %v at %s", sale.Share.MW(), sale.Product, b.Prices[region]), " at ")
-	}
-	for _, p := range old.Beside(next, now) {
-		for _, region := range p.Before.Regions() {
-			if was, will := describe(p.Before, region), describe(p.After, region); was != will {
-				changes = append(changes, rebooked(region, p.After.From, zone, was, will))
-			}
-		}
-	}
-	return changes
-}
-
-func rebooked(region string, from unit.UTC, zone *time.Location, was, will string) string {
-	return fmt.Sprintf("%s from %s is booked as %s, and would be %s", region, from.Time().In(zone).Format(time.RFC3339), was, will)
-}
-
-func printRebooked(t table, changes []string) {
-	for _, change := range changes[:min(len(changes), shownRebookings)] {
-		t.line("%s", change)
-	}
-	if more := len(changes) - shownRebookings; more > 0 {
-		t.line("%d more booked sales would change", more)
-	}
 }
 
 func (s session) marketZone() (*time.Location, error) {
@@ -218,13 +197,13 @@ func printBooked(t table, results []api.Result, zone *time.Location, standing fu
 	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
 		own := byRegion[region]
 		slices.SortFunc(own, func(a, b api.Result) int { return a.From.Compare(b.From) })
-		lost, sold := 0, 0.0
+		lost, sold, last := 0, 0.0, slices.MaxFunc(own, func(a, b api.Result) int { return a.To.Compare(b.To) })
 		for _, r := range own {
 			if sold += r.Share.MW() * r.To.Sub(r.From).Hours(); r.Share == 0 {
 				lost++
 			}
 		}
-		t.row(region, own[0].From.In(zone).Format(time.RFC3339), own[len(own)-1].To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), standing(region))
+		t.row(region, own[0].From.In(zone).Format(time.RFC3339), last.To.In(zone).Format(time.RFC3339), len(own), lost, fmt.Sprintf("%.3f", sold), standing(region))
 	}
 	printWorth(t, booked)
 	if ended := len(results) - len(booked); ended > 0 {

@@ -12,7 +12,6 @@ import (
 	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
-	"prearm/protocol/unit"
 )
 
 // continuousNamed returns the continuous preset with a name, in any case, or zero.
@@ -117,25 +116,7 @@ func salesOf(shown []api.ContinuousSale) (sales contract.ContinuousSales) {
 }
 
 func describeSale(s contract.ContinuousSale, p plan.ContinuousProduct) string {
-	return strings.TrimSuffix(fmt.Sprintf("%g MW of %v at %s", s.Share.MW(), p, s.Price), " at ")
-}
-
-// continuousRebooked says how a booking changes each continuous sale that was booked already.
-func continuousRebooked(before, after []api.ContinuousSale, zone *time.Location) (changes []string) {
-	next, now := salesOf(after), unit.FromTime(time.Now())
-	for _, old := range salesOf(before) {
-		times := []unit.UTC{max(old.From, now)}
-		for _, s := range next.In(old.Region) {
-			times = append(times, s.From, s.To)
-		}
-		times = slices.DeleteFunc(times, func(t unit.UTC) bool { return t < max(old.From, now) || t >= old.To })
-		for _, t := range slices.Compact(times) {
-			if was, will := describeSale(old, old.Product), describeSale(next.At(old.Region, t), old.Product); was != will {
-				changes = append(changes, rebooked(old.Region, t, zone, was, will))
-			}
-		}
-	}
-	return changes
+	return shownSale{s.Share, p.String(), s.Price}.String()
 }
 
 // continuousSales returns those that have not ended. A cluster of an earlier release has none, and no such route.

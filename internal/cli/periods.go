@@ -88,6 +88,9 @@ func (w rowTimes) period() (from, to time.Time, err error) {
 	if from, to, err = w.byClock(step); err != nil {
 		return from, to, err
 	}
+	if written, _, _ := w.written(w.from); w.to == "" && w.resolution == "" && written.Minute()+written.Second() != 0 { // it has been read once
+		return from, to, fmt.Errorf("from %q: %w", w.from, errNoEnd)
+	}
 	if err := w.checkDate(from); err != nil {
 		return from, to, err
 	}

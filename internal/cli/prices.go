@@ -58,13 +58,6 @@ var (
 	notDigit = regexp.MustCompile(`\D`)
 )
 
-// A wonRow is a row of the file with megawatts for this fleet.
-type wonRow struct {
-	// taken is its place among the file's rows, and result among the results.
-	taken, result int
-	cells         []string
-}
-
 // A priceReader takes the prices of a file that has been read.
 type priceReader struct {
 	priceForm
@@ -229,7 +222,7 @@ func (p *priceReader) figure(number string) (*big.Rat, error) {
 
 // checkSeveral refuses the rows that would be added to another's sale by mistake, or that cannot be for want of a price.
 func (f *resultsReader) checkSeveral(file *csvInput, unpriced error) {
-	rows, starts, several := make(map[string]int), make(map[string]wonRow), false
+	rows, starts, several := make(map[string]int), make(map[string]resultRow), false
 	for _, row := range f.won {
 		r, line := f.results[row.result], file.lines[row.taken]
 		start, text := fmt.Sprint(r.Region, r.From.Unix(), f.continuous[row.result]), fmt.Sprint(r.From.Unix(), row.cells)

@@ -27,6 +27,7 @@ var readColumns = []column{
 	headed("date", "(delivery)?(date|day)", "datum").ifAny(),
 	headed("to", "(delivery)?(to|end)(time)?").ifAny(),
 	headed("resolution", "duration").ifAny(),
+	headed("curve_type").ifAny(),
 	headed("time_zone", "tz", "(utc)?offset").ifAny(),
 	headed("product", "service").ifAny(),
 	headed("direction", "(flow|regulation)direction", "riktning").ifAny(),
@@ -39,8 +40,8 @@ var (
 		`^(offered|offer|bid)(volume|quantity|capacity)?(mw)?$|note|comment|remark|country|divisible|linked|created|updated|published|submitted|(auction|trade)(date|time)`)
 	tellingHeading = regexp.MustCompile(`volum|quantity|capacity|[kmg]w$|^unit$|measure|multipl|status|state|result|accept|reject|award|cancel|^won|` +
 		`clear|sold|fill|match|execut|success|select|outcome|` +
-		`resolution|duration|length|period|quarter|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
-	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(pt\d+[mh]|\d+ ?min|[kg]w|kwt|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|continental-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
+		`resolution|duration|length|period|quarter|vart|viertel|kwartier|^qh?$|^(isp|ptu|slot)|^min|mtu|interval|position|hour|time|date|^(start|from|end|until|till|stop)|(start|from|end|until)$|utc|cet$|^dst|product|direction`)
+	tellingCell = regexp.MustCompile(`(^|[ t])\d\d?:\d\d|^(qh?[1-4]|pt\d+[mh]|\d+ ?min|[kg]w|kwt|utc|gmt|[cew]es?t|[a-z]+/[a-z_]{3,}|down(wards?)?|ned|(nordic-|continental-|gb-static-)?(fcr|ffr|[am]frr).*)$`)
 	// A reference has no say either, unless it is to a product or a period, or is no reference: a Swedish time is a "tid".
 	referenceHeading = regexp.MustCompile(`(^|[^bl])id$|reference`)
 	tellingReference = regexp.MustCompile(`product|service|direction|period|position|mtu|^(start|slut|slutt|stopp|leverans)?tid$`)
@@ -94,7 +95,8 @@ type resultsReader struct {
 	otherSide  int // rows that were left out
 	// volumes are each row's megawatts, as they were written.
 	volumes []string
-	won     []wonRow
+	// rows has one for each result, and won those with megawatts.
+	rows, won []resultRow
 	// twice, unless zero, counts the rows up to one whose hour occurs twice, and is told from the other only by their order.
 	twice int
 	// unpriced says why the file's prices were not taken, if it has any.
@@ -138,16 +140,22 @@ func (f *resultsReader) take(cells []string) (err error) {
 		}
 		return false
 	}, nil}
+	row := resultRow{taken: len(f.volumes) - 1, result: len(f.results), cells: strings.Split(cells[len(readColumns)], rowSeparator)}
 	if zone := cell("time_zone"); zone != "" {
 		r.From, r.To, err = times.periodIn(zone)
+		times.zone, _ = timetext.Zone(zone) // periodIn has refused a bad one
 	} else {
 		r.From, r.To, err = times.period()
+	}
+	sparse, badCurve := lastsUntilNext(cell("curve_type"))
+	if err = cmp.Or(err, badCurve); err == nil && sparse {
+		row.seriesEnd, err = times.seriesEnd()
 	}
 	if errors.Is(err, timetext.ErrDateOrder) {
 		err = fmt.Errorf("%w: say which, with --dates", err)
 	}
-	if r.Share > 0 {
-		f.won = append(f.won, wonRow{len(f.volumes) - 1, len(f.results), strings.Split(cells[len(readColumns)], rowSeparator)})
+	if f.rows = append(f.rows, row); r.Share > 0 {
+		f.won = append(f.won, row)
 	}
 	f.results, f.continuous = append(f.results, r), append(f.continuous, continuous)
 	return err
@@ -170,6 +178,8 @@ func (f *resultsReader) refusal(file *csvInput, consequence string) error {
 	if err := f.price(file); err != nil {
 		return err
 	}
+	f.checkSiblings(file)
+	f.fillSeries(file)
 	return file.badLinesError(consequence)
 }
 
