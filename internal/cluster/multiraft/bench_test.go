@@ -3,6 +3,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -132,7 +133,7 @@ func (c *bench) offer(size, perSecond int, span time.Duration) {
 	var mu sync.Mutex
 	var waits []time.Duration
 	var running sync.WaitGroup
-	entry, terms, used, began := make([]byte, size), c.terms(), cpu(), time.Now()
+	entry, terms, used, began := bytes.Repeat([]byte{1}, size), c.terms(), cpu(), time.Now()
 	total := int(span.Seconds()) * perSecond * c.busy
 	for i := range total {
 		due := began.Add(span * time.Duration(i) / time.Duration(total))
