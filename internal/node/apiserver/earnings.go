@@ -73,8 +73,9 @@ func (s *Server) payrollsOf(ctx context.Context, in MonthPath, device checkin.De
 		return nil, err
 	}
 	t, q := &config.Topology, earnings.OffersQuery{From: span.From, To: span.To, Clocks: books.Floors.Clocks, Device: device}
+	q.Forfeits = pay.Forfeits(span, &books)
 	dips, continuous := &payroll{query: q}, &payroll{query: q}
-	dips.query.Forfeits, continuous.query.Continuous = pay.Forfeits(span, &books), true
+	continuous.query.Continuous = true
 	all := []*payroll{dips}
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.Go(func() error { return s.askOffers(ctx, t, dips) })

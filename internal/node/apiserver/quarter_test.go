@@ -165,6 +165,25 @@ func TestAContinuousProductIsLoggedScoredRecordedAndPaid(t *testing.T) {
 	}, inGroups)
 }
 
+func TestAHomeThatIsExcludedFromAnEventEarnsNothingForFCRNInItsHour(t *testing.T) {
+	depth.SkipUnlessLong(t)
+	inWorld(t, 5, func(w *world) {
+		homes := w.regulators("coast", 2)
+		quarter := w.sellFCRN(2 * time.Minute)
+		w.regulate(homes, quarter.Add(3*time.Minute+20*time.Second))
+		for _, h := range homes {
+			w.speak(h, h.tally(quarter.Add(time.Minute), 2*time.Minute, 600, 0))
+		}
+		w.dip()
+		must(w.Exclude(w.ctx, 1, homes[0].ID, "its meter was bypassed"))
+		time.Sleep(time.Until(quarter.Add(quarters.Awaited + time.Second)))
+		got, day := w.earned(thisMonth(), []*home{homes[0].home, homes[1].home}), " coast "+quarter.UTC().Format(time.DateOnly)+" EUR"
+		if got["coast-0"+day] != 0 || got["coast-1"+day] == 0 {
+			w.Errorf("the homes earned %v", got)
+		}
+	}, inGroups)
+}
+
 // The mover sends one tally before it goes, and the other two regions later. Only the coast has sold anything.
 func TestAMoversTalliesEarnInTheRegionWhereItHeldItsShare(t *testing.T) {
 	depth.SkipUnlessLong(t)
