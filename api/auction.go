@@ -10,6 +10,8 @@ import (
 // A Booking is an auction's results. All of them are booked, or none.
 type Booking struct {
 	Results []Result `json:"results" minItems:"1" maxItems:"100000"`
+
+	Continuous []ContinuousSale `json:"continuous,omitempty" maxItems:"100000" doc:"Results for the continuous product, which are judged and booked with the others."`
 }
 
 // A Result is what one region won for one period. It changes no other region, and no other time.

@@ -96,7 +96,7 @@ from,to,region,product,mw,price,currency
 		}
 		zone := rows.shownZone()
 		if column, auction := rows.soleAuction(file); auction != "" {
-			would, err := s.book(seller, before.Contract, dips, continuous, oversell, true)
+			would, err := s.book(seller, dips, continuous, true)
 			if err != nil {
 				return err
 			}
@@ -104,7 +104,7 @@ from,to,region,product,mw,price,currency
 				return err
 			}
 		}
-		after, err := s.book(seller, before.Contract, dips, continuous, oversell, dryRun)
+		after, err := s.book(seller, dips, continuous, dryRun)
 		if err != nil {
 			return err
 		}

@@ -9,7 +9,6 @@ import (
 
 	"prearm/api"
 	"prearm/api/client"
-	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
 	"prearm/protocol/plan"
 )
@@ -53,59 +52,26 @@ type booked struct {
 	Continuous *api.ContinuousReserve `json:"continuous,omitempty"`
 }
 
-// book books both kinds of result. They are two changes, so a file that has both is first judged whole.
-func (s session) book(seller *client.Client, before api.Contract, dips []api.Result, continuous []api.ContinuousSale, oversell, dryRun bool) (b booked, _ error) {
-	if dips != nil && continuous != nil {
-		if err := s.judgeWhole(before, dips, continuous, oversell); err != nil {
-			return b, err
-		}
-		seller = s.Overselling() // the cluster would judge each kind beside what the other is about to replace
-	}
-	bookDips, bookContinuous := seller.Book, seller.BookContinuous
+// book books both kinds of result, in one change.
+func (s session) book(seller *client.Client, dips []api.Result, continuous []api.ContinuousSale, dryRun bool) (b booked, _ error) {
+	bookAll, bookContinuous := seller.BookAll, seller.BookContinuous
 	if dryRun {
-		bookDips, bookContinuous = seller.PreviewBooking, seller.PreviewContinuous
+		bookAll, bookContinuous = seller.PreviewAll, seller.PreviewContinuous
 	}
-	if dips != nil {
-		status, err := bookDips(s.ctx, dips)
+	if dips == nil {
+		held, err := bookContinuous(s.ctx, continuous)
+		return booked{Continuous: &held}, err
+	}
+	if continuous != nil { // only for what is shown, and first, so that nothing can fail once they are booked
+		held, err := s.Overselling().PreviewContinuous(s.ctx, continuous)
 		if err != nil {
 			return b, err
 		}
-		b.ContractStatus = &status
+		b.Continuous = &held
 	}
-	if continuous == nil {
-		return b, nil
-	}
-	held, err := bookContinuous(s.ctx, continuous)
-	if b.Continuous = &held; err != nil && dips != nil && !dryRun {
-		err = fmt.Errorf("the other rows were booked, but perhaps not those for %v, so book the file again: %w", continuous[0].Product, err)
-	}
+	status, err := bookAll(s.ctx, api.Booking{Results: dips, Continuous: continuous})
+	b.ContractStatus = &status
 	return b, err
-}
-
-// judgeWhole returns why results of both kinds are refused, but for what [session.selling] says.
-func (s session) judgeWhole(before api.Contract, dips []api.Result, continuous []api.ContinuousSale, oversell bool) error {
-	held, err := s.Overselling().PreviewContinuous(s.ctx, continuous)
-	if err != nil || oversell {
-		return err
-	}
-	status, err := s.Overselling().PreviewBooking(s.ctx, dips)
-	if err != nil {
-		return err
-	}
-	old, err := s.Continuous(s.ctx)
-	if err != nil {
-		return err
-	}
-	c, err := s.Capacity(s.ctx)
-	if err != nil {
-		return err
-	}
-	was := reserve.Sold{Dips: scheduleOf(before, 0), Continuous: salesOf(old.Sales)}
-	next := reserve.Sold{Dips: scheduleOf(status.Contract, 0), Continuous: salesOf(held.Sales)}
-	if why := cmp.Or(reserve.Overreach(was.Continuous, next.Continuous, held), reserve.Crowding(was, next, &c)); why != "" {
-		return fmt.Errorf("nothing was booked: %s. To sell that all the same, add --oversell", why)
-	}
-	return nil
 }
 
 func salesOf(shown []api.ContinuousSale) (sales contract.ContinuousSales) {

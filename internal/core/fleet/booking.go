@@ -15,8 +15,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A ContinuousBooking records an auction's results for a continuous product. Like an [Amend], one that takes
-// something from a shard follows its [Proposal].
+// A ContinuousBooking is an [Amend] that has only results for a continuous product, and so says nothing of the schedule.
 type ContinuousBooking struct {
 	Results []contract.ContinuousSale
 	// IfVersion is as in an [Amend].
@@ -55,6 +54,9 @@ func (c *Config) checkLoweredInTime(lowered contract.ContinuousSales, now unit.U
 
 // lowering returns the times in which some results would lower a sale. They have been checked.
 func (c *Config) lowering(results []contract.ContinuousSale, now unit.UTC) contract.ContinuousSales {
+	if results == nil {
+		return nil
+	}
 	booked, _ := c.Continuous.Book(results, now) // if they are refused, nothing is lowered
 	return booked.Below(c.Continuous)
 }
@@ -100,25 +102,23 @@ func (c *Config) heldIn(r topology.Region) (held unit.Watts) {
 }
 
 func (s *State) bookContinuous(x *ContinuousBooking, c *Command) (string, *Refusal) {
-	before, asked := s.Config, &Propose{Schedule: s.Config.Schedule, Continuous: x.Results}
-	if x.IfVersion != 0 && !before.unamendedSince(x.IfVersion) {
-		return "", changedMeanwhile()
+	before, asked := s.Config, &Propose{Schedule: s.Config.Schedule, Continuous: x.Results, IfVersion: x.IfVersion}
+	if len(x.Results) == 0 {
+		return "", refuse(Invalid, "there are no results: give at least one")
 	}
-	booked, err := before.BookContinuous(x.Results, s.Time)
-	if err != nil {
-		return "", refuse(Invalid, "nothing was booked: %v", err)
+	booked, refusal := s.checkSale(asked)
+	if refusal == nil {
+		refusal = s.refuseUnproposed(asked, s.now(c))
+	}
+	if refusal != nil {
+		return "", refusal
 	}
 	proposed := before.HasProposed(asked, s.Time)
-	if x.IfVersion != 0 && !proposed && len(before.Giving(asked, s.Time)) > 0 {
-		return "", changedMeanwhile()
-	}
 	action := "booked " + describeResults(x.Results, s.Time)
 	if !proposed && before.Proposal != nil && before.Proposal.Lowered != nil { // it was worked out from the sales that these replace
 		action += "; and " + s.retract(s.now(c))
 	}
-	s.Config = s.Config.next()
-	s.Config.Amended = s.Config.Version
-	if proposed {
+	if s.Config = s.Config.next(); proposed {
 		s.Config.Proposal, s.Config.Rollout.Revision = nil, before.revisionOnceRecorded(before.Rollout.Ordered, s.now(c))
 	}
 	s.keepContinuous(booked)
@@ -188,7 +188,7 @@ func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
 // keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.
 func (s *State) keepContinuous(sales contract.ContinuousSales) {
 	var ended contract.ContinuousSales
-	s.Config.Continuous = nil
+	s.Config.Continuous, s.Config.Amended = nil, s.Config.Version
 	for _, sale := range sales {
 		if sale.To <= s.Time {
 			ended = append(ended, sale)

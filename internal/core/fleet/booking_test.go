@@ -144,3 +144,23 @@ func TestABookingsAuditLineIsExactAndHasEachResult(t *testing.T) {
 		t.Errorf("the audit log says %q, want it to end %q", l.LastAudit.Action, want)
 	}
 }
+
+func TestAnAmendmentRecordsItsContinuousResultsOrNothing(t *testing.T) {
+	l := newLender(t)
+	l.books(continuousSale("north", 0, time.Hour, 2000))
+	l.settles(1500, 500, 0)
+	x := l.asks(continuousSale("north", 0, time.Hour, 400))
+	x.Schedule.Standing.Cut = 100
+	amend := func(results ...contract.ContinuousSale) Command {
+		return Command{Change: &Amend{Schedule: x.Schedule, Continuous: results, IfVersion: l.Config.Version}}
+	}
+	l.refuses(amend(continuousSale("hill", 0, time.Hour, 1)), "nothing was booked")
+	if l.refuses(amend(x.Continuous...), "changed meanwhile"); l.Config.Schedule.Standing.Cut != 0 {
+		t.Error("the schedule is recorded without its results")
+	}
+	l.must(Command{Change: x})
+	l.must(amend(x.Continuous...))
+	if c := l.Config; c.Schedule.Standing.Cut != 100 || c.Continuous.At("north", l.now).Share != 400 || c.Proposal != nil || !strings.Contains(l.LastAudit.Action, "north 0.0004 MW") {
+		t.Errorf("the config is %+v, and the audit log says %q", c, l.LastAudit.Action)
+	}
+}

@@ -42,6 +42,8 @@ type Upgrade struct {
 // Amend records a schedule as sold.
 type Amend struct {
 	Schedule contract.Schedule `json:"Amend"`
+	// Continuous, unless nil, are results for the continuous product. Both are recorded, or neither.
+	Continuous []contract.ContinuousSale `json:",omitempty"`
 	// IfVersion, unless zero, is the version of the fleet config that the schedule was worked out from. See [Config.Amended].
 	IfVersion uint64 `json:",omitempty"`
 	// Booking says that the request named only blocks, and so says nothing of the standing contract.
@@ -52,10 +54,10 @@ type Amend struct {
 	Ended []contract.Block `json:",omitempty"`
 }
 
-// Propose has the shards hold a schedule that an [Amend] is to record.
+// Propose has the shards hold what an [Amend] or a [ContinuousBooking] is to record.
 type Propose struct {
 	Schedule contract.Schedule `json:"Propose"`
-	// Continuous, unless nil, are the results that a [ContinuousBooking] is to record instead. Schedule is then that of IfVersion.
+	// Continuous, unless nil, are results that are to be recorded with it.
 	Continuous []contract.ContinuousSale `json:",omitempty"`
 	IfVersion  uint64                    `json:",omitempty"`
 }

@@ -42,13 +42,6 @@ func (x *Extension) subject() string {
 	return "regions/"
 }
 
-func (x *Propose) subject() string {
-	if x.Continuous != nil {
-		return "continuous/"
-	}
-	return "contract/"
-}
-
 func (x *Ordering) subject() string {
 	switch {
 	case len(x.Orders) > 0 && x.Orders[0].Edit != nil:

@@ -24,7 +24,7 @@ var kinds = []anyKind{
 
 	// The contract
 	kind[Propose]{
-		begins: "Propose", role: Operate, config: true, aboutFor: (*Propose).subject,
+		begins: "Propose", role: Operate, config: true, about: "contract/",
 		do: func(s *State, x *Propose, c *Command) (string, *Refusal) { return "", s.propose(x, c) },
 	},
 	kind[Retract]{begins: "Retract", role: Operate, config: true, anyOrder: true, do: (*State).retractIfProposed},
@@ -40,7 +40,7 @@ var kinds = []anyKind{
 	},
 	kind[NoBlock]{under: "NoBlock", role: Operate, config: true, about: "contract/", do: plainly((*State).findNoBlock)},
 	kind[Advance]{under: "Advance", do: func(s *State, x *Advance, c *Command) (string, *Refusal) { return s.advance(x, s.now(c)), nil }},
-	kind[ContinuousBooking]{under: "BookContinuous", role: Operate, config: true, about: "continuous/", do: (*State).bookContinuous},
+	kind[ContinuousBooking]{under: "BookContinuous", role: Operate, config: true, about: "contract/", do: (*State).bookContinuous},
 	kind[Lending]{under: "Lend", do: (*State).lend},
 	kind[Widen]{begins: "Widen", config: true, do: plainly(func(s *State, x *Widen) (string, *Refusal) { return s.widen(x.Signed) })},
 	kind[Test]{under: "Test", config: true, about: "test/", do: plainly(func(s *State, x *Test) (string, *Refusal) { return s.orderTest(x.Signed, x.Region) })},

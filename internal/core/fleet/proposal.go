@@ -11,7 +11,7 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A Proposal is a schedule, or a booking of the continuous product, that takes something from some shards, and is not yet recorded as sold.
+// A Proposal is a change of what is sold that takes something from some shards, and is not yet recorded as sold.
 //
 // A shard works without the fleet group, so one that was cut off as a smaller share was recorded would go on renewing
 // the larger (promise 5). So the schedule is first proposed, and shards keep within both it and the recorded one. It is
@@ -19,7 +19,7 @@ import (
 // give one up. Only the fleet group may: a shard cannot know whether it was recorded.
 type Proposal struct {
 	Schedule contract.Schedule
-	// Lowered, in a proposal of a [ContinuousBooking], has the times for which that sells less. Schedule is then the recorded one.
+	// Lowered has the times for which less is to be sold of the continuous product.
 	Lowered contract.ContinuousSales `json:",omitempty"`
 	Actor   string
 	Since   unit.UTC
@@ -33,28 +33,26 @@ func (c *Config) ProposalInDoubt() bool { return c.Proposal != nil && c.Proposal
 // maxProposalAge is how long a proposal outlives a request that has died, unless the lease is shorter. It leaves time to try again.
 const maxProposalAge = 30 * time.Second
 
-// Proposes reports whether a schedule is the one that is proposed.
-func (c *Config) Proposes(s contract.Schedule) bool {
-	return c.Proposal != nil && c.Proposal.Lowered == nil && sameSchedule(c.Proposal.Schedule, s)
-}
+// Proposes reports whether a schedule is all that is proposed.
+func (c *Config) Proposes(s contract.Schedule) bool { return c.HasProposed(&Propose{Schedule: s}, 0) }
 
-// HasProposed reports whether a change of either kind is the one that is proposed.
+// HasProposed reports whether a change is the one that is proposed.
 func (c *Config) HasProposed(x *Propose, now unit.UTC) bool {
 	p := c.Proposal
-	if x.Continuous == nil || p == nil || p.Lowered == nil {
-		return x.Continuous == nil && c.Proposes(x.Schedule)
+	if p == nil || !sameSchedule(p.Schedule, x.Schedule) {
+		return false
+	}
+	if x.Continuous == nil {
+		return p.Lowered == nil
 	}
 	now = max(now, p.Since)
 	_, left := p.Lowered.Cut(now)
 	return slices.Equal(left, c.lowering(x.Continuous, now))
 }
 
-// Giving returns the shards that must hold a change of either kind before it is recorded.
+// Giving returns the shards that must hold a change before it is recorded.
 func (c *Config) Giving(x *Propose, now unit.UTC) []shard.ID {
-	if x.Continuous != nil {
-		return c.holdersOf(c.lowering(x.Continuous, now), now)
-	}
-	return c.TakenFrom(x.Schedule, now)
+	return append(c.TakenFrom(x.Schedule, now), c.holdersOf(c.lowering(x.Continuous, now), now)...)
 }
 
 func sameSchedule(a, b contract.Schedule) bool {
@@ -77,14 +75,14 @@ func changedMeanwhile() *Refusal {
 	return refuse(Conflict, "the contract may have changed meanwhile: try again")
 }
 
-// refuseUnproposed refuses to record a schedule that took nothing from any shard when it was worked out, but does by now.
+// refuseUnproposed refuses to record a change that took nothing from any shard when it was worked out, but does by now.
 // One that is proposed needs no such check: shards that have since been founded or given more keep within the proposal.
-func (s *State) refuseUnproposed(x *Amend, now Now) *Refusal {
+func (s *State) refuseUnproposed(x *Propose, now Now) *Refusal {
 	c := s.Config
-	if x.IfVersion == 0 || x.IfVersion == c.Version || c.Proposes(x.Schedule) {
+	if x.IfVersion == 0 || x.IfVersion == c.Version && x.Continuous == nil || c.HasProposed(x, s.Time) {
 		return nil
 	}
-	if len(c.TakenFrom(x.Schedule, min(s.Time, cmp.Or(now.Meter, s.Time)))) > 0 {
+	if len(c.Giving(x, min(s.Time, cmp.Or(now.Meter, s.Time)))) > 0 {
 		return changedMeanwhile()
 	}
 	return nil
@@ -149,7 +147,7 @@ func (c *Config) revisionOnceRecorded(ordered contract.Contract, now Now) uint64
 }
 
 func (s *State) propose(x *Propose, c *Command) *Refusal {
-	lowered, refusal := s.checkProposed(x)
+	booked, refusal := s.checkSale(x)
 	if refusal != nil {
 		return refusal
 	}
@@ -162,26 +160,9 @@ func (s *State) propose(x *Propose, c *Command) *Refusal {
 		return refuse(Conflict, "another change of the contract waits for its shards: try again")
 	}
 	s.Config = s.Config.next()
-	s.Config.Proposal = &Proposal{Schedule: x.Schedule, Lowered: lowered, Actor: c.Actor, Since: s.Time, Epoch: epoch}
+	s.Config.Proposal = &Proposal{Schedule: x.Schedule, Lowered: booked.Below(s.Config.Continuous), Actor: c.Actor, Since: s.Time, Epoch: epoch}
 	s.Config.Rollout.Revision++
 	return nil
-}
-
-// checkProposed refuses what could not be recorded, and returns [Proposal.Lowered].
-func (s *State) checkProposed(x *Propose) (contract.ContinuousSales, *Refusal) {
-	c := s.Config
-	if x.Continuous == nil {
-		return nil, s.refuseSchedule(x.Schedule, x.IfVersion)
-	}
-	booked, err := c.BookContinuous(x.Continuous, s.Time)
-	if err != nil {
-		return nil, refuse(Invalid, "nothing was booked: %v", err)
-	}
-	lowered := booked.Below(c.Continuous)
-	if lowered == nil || !c.unamendedSince(x.IfVersion) || c.ProposalInDoubt() {
-		return nil, changedMeanwhile()
-	}
-	return lowered, nil
 }
 
 // retract gives up the proposal, if there is one, and returns the line for the audit log.
@@ -207,16 +188,26 @@ func (s *State) retract(now Now) string {
 	return fmt.Sprintf("gave up the contract that %s had proposed at %v, and to which shards may have come down", p.Actor, p.Since)
 }
 
-// refuseSchedule checks a schedule that was worked out from a version of the fleet config, or from any if that is zero.
-func (s *State) refuseSchedule(schedule contract.Schedule, version uint64) *Refusal {
+// checkSale checks a change that was worked out from a version of the fleet config, or from any if that is zero.
+// It returns the continuous sales as the change would leave them.
+func (s *State) checkSale(x *Propose) (booked contract.ContinuousSales, _ *Refusal) {
 	c := s.Config
-	if version != 0 && !c.unamendedSince(version) {
-		return changedMeanwhile()
+	if x.IfVersion != 0 && !c.unamendedSince(x.IfVersion) {
+		return nil, changedMeanwhile()
 	}
-	if err := c.CheckSchedule(schedule, s.Time); err != nil {
-		return refuse(Invalid, "%v", err)
+	if x.Continuous == nil || !sameSchedule(x.Schedule, c.Schedule) {
+		if err := c.CheckSchedule(x.Schedule, s.Time); err != nil {
+			return nil, refuse(Invalid, "%v", err)
+		}
 	}
-	return nil
+	if x.Continuous == nil {
+		return c.Continuous, nil
+	}
+	booked, err := c.BookContinuous(x.Continuous, s.Time)
+	if err != nil {
+		return nil, refuse(Invalid, "nothing was booked: %v", err)
+	}
+	return booked, nil
 }
 
 // CheckSchedule says why the log would refuse a schedule, whatever the shards hold.

@@ -47,10 +47,17 @@ func (s *Server) bookResults(ctx context.Context, in *booking) (*body[api.Contra
 		}
 		return schedule, nil
 	}
-	if in.DryRun {
-		return s.rehearseBooking(ctx, asks, edit)
+	x := fleet.Amend{Booking: true}
+	if len(in.Body.Continuous) > 0 {
+		var err error
+		if x.Continuous, err = pricedSales(in.Body.Continuous); err != nil {
+			return nil, err
+		}
 	}
-	return s.amend(ctx, changeID(ctx, "book", in.Body), fleet.Amend{Booking: true}, "", len(results), asks, edit)
+	if in.DryRun {
+		return s.rehearseBooking(ctx, x, asks, edit)
+	}
+	return s.amend(ctx, changeID(ctx, "book", in.Body), x, "", len(results), asks, edit)
 }
 
 // setArming changes no sale, so it waits for no shard. One that is away stands down when it hears.

@@ -9,7 +9,6 @@ import (
 	"prearm/internal/core/pay"
 	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
-	"prearm/protocol/unit"
 )
 
 func (s *Server) continuousRoutes() {
@@ -76,28 +75,29 @@ func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*bo
 	if err != nil {
 		return nil, err
 	}
-	held := s.continuous(ctx)
 	if in.DryRun {
 		config, now := s.cfg.FleetConfig(), s.now()
-		booked, err := s.vetContinuous(ctx, config, results, now, held, in.Oversell)
+		booked, err := s.vetContinuous(ctx, config, results, in.Oversell)
 		if err != nil {
 			return nil, err
 		}
-		return reply(s.withSales(held, booked), s.hearFrom(ctx, config, config.Giving(&fleet.Propose{Continuous: results}, now)))
+		return reply(s.withSales(s.continuous(ctx), booked), s.hearFrom(ctx, config, config.Giving(&fleet.Propose{Schedule: config.Schedule, Continuous: results}, now)))
 	}
-	err = s.recordContinuous(ctx, results, held, in.Oversell)
-	return reply(s.withSales(held, s.cfg.FleetConfig().Continuous), err)
+	if err := s.recordContinuous(ctx, results, in.Oversell); err != nil {
+		return nil, err
+	}
+	return reply(s.withSales(s.continuous(ctx), s.cfg.FleetConfig().Continuous), nil)
 }
 
 // recordContinuous is [Server.amend] for the results of a continuous product.
-func (s *Server) recordContinuous(ctx context.Context, results []contract.ContinuousSale, held api.ContinuousReserve, oversell bool) error {
+func (s *Server) recordContinuous(ctx context.Context, results []contract.ContinuousSale, oversell bool) error {
 	id := changeID(ctx, "continuous", results)
 	for {
 		if done, err := s.amendedBefore(ctx, id); done || err != nil {
 			return err
 		}
 		config, now := s.cfg.FleetConfig(), s.now()
-		if _, err := s.vetContinuous(ctx, config, results, now, held, oversell); err != nil {
+		if _, err := s.vetContinuous(ctx, config, results, oversell); err != nil {
 			return err
 		}
 		asked := &fleet.Propose{Schedule: config.Schedule, Continuous: results, IfVersion: config.Version}
@@ -116,21 +116,12 @@ func (s *Server) recordContinuous(ctx context.Context, results []contract.Contin
 }
 
 // vetContinuous returns the sales as some results would leave the config's, unless those are not to be booked.
-func (s *Server) vetContinuous(ctx context.Context, config *fleet.Config, results []contract.ContinuousSale, now unit.UTC, held api.ContinuousReserve, oversell bool) (contract.ContinuousSales, error) {
-	booked, err := config.BookContinuous(results, now)
-	switch {
-	case err != nil:
-		return nil, invalid("nothing was booked: %v", err)
-	case config.ProposalInDoubt():
-		return nil, bookingInDoubt()
-	case oversell:
-		return booked, nil
+func (s *Server) vetContinuous(ctx context.Context, config *fleet.Config, results []contract.ContinuousSale, oversell bool) (contract.ContinuousSales, error) {
+	booked, err := s.vetBooking(config, fleet.Amend{Booking: true, Continuous: results})
+	if err != nil || oversell {
+		return booked, err
 	}
-	c, before := s.capacity(ctx), reserve.Sold{Dips: config.Schedule, Continuous: config.Continuous}
-	if why := cmp.Or(reserve.Overreach(before.Continuous, booked, held), reserve.Crowding(before, reserve.Sold{Dips: before.Dips, Continuous: booked}, &c)); why != "" {
-		return nil, invalid("nothing was booked: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
-	}
-	return booked, nil
+	return booked, s.refuseOverselling(ctx, reserve.Asked{}, reserve.Sold{Dips: config.Schedule, Continuous: config.Continuous}, reserve.Sold{Dips: config.Schedule, Continuous: booked})
 }
 
 func (m metricWriter) continuous(c *api.ContinuousReserve) {

@@ -267,3 +267,32 @@ func TestARunningContinuousSaleIsLoweredWhateverItsBatteriesReach(t *testing.T) 
 		w.armsFCRN([][]*lineHome{north, nil}, 3000, 0)
 	})
 }
+
+func TestResultsOfBothKindsAreBookedTogetherOrNotAtAll(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		north := w.lineHomes("north", 4)
+		w.allowFCRN()
+		must(w.BookContinuous(w.ctx, []api.ContinuousSale{fcrN("north", 0, 2*time.Hour, 8000)}))
+		w.holdLines(north, north, lease, 8400)
+
+		careful := must(client.NewWithDialer(w.profile, w.bench.Dial))
+		defer careful.Close()
+		line := fcrN("north", 0, time.Hour, 20_000)
+		both := func() api.Booking {
+			return api.Booking{Results: []api.Result{{From: line.From, To: line.To, Region: "north", Share: 1000}}, Continuous: []api.ContinuousSale{line}}
+		}
+		_, err := careful.BookAll(w.ctx, both())
+		w.refused(err, http.StatusUnprocessableEntity, "known to reach 0.016 MW")
+		line.Share = 3000
+		if must(careful.PreviewAll(w.ctx, both())); must(w.Contract(w.ctx)).Contract.Blocks != nil || must(w.Continuous(w.ctx)).Regions[0].Sold != 8000 {
+			w.Error("a refusal or a dry run has booked something")
+		}
+
+		status := must(careful.BookAll(w.ctx, both()))
+		if len(status.Contract.Blocks) != 1 || w.nodes[1].FleetConfig().Proposal != nil {
+			w.Errorf("the contract is %+v", status)
+		}
+		w.holdLines(north, north, lease, 8400)
+		w.armsFCRN([][]*lineHome{north, nil}, 3000, 0)
+	})
+}

@@ -29,12 +29,16 @@ func (o Overselling) unlessConfirmed(asks asking) asking {
 
 // refuseOverselling reads the shards only if something is asked, so that a change which sells nothing waits for none.
 func (s *Server) refuseOverselling(ctx context.Context, asked reserve.Asked, before, after reserve.Sold) error {
-	if asked.Nothing() {
+	raises := before.Continuous.Below(after.Continuous) != nil
+	if asked.Nothing() && !raises {
 		return nil
 	}
-	c := s.capacity(ctx)
-	if why := cmp.Or(asked.Refusal(&c), reserve.Crowding(before, after, &c)); why != "" {
-		return invalid("nothing was changed: %s. To sell that all the same, add --oversell, or send %s: true", why, api.OversellHeader)
+	c, undone, overreach := s.capacity(ctx), "changed", ""
+	if raises {
+		undone, overreach = "booked", reserve.Overreach(before.Continuous, after.Continuous, s.continuous(ctx))
+	}
+	if why := cmp.Or(overreach, asked.Refusal(&c), reserve.Crowding(before, after, &c)); why != "" {
+		return invalid("nothing was %s: %s. To sell that all the same, add --oversell, or send %s: true", undone, why, api.OversellHeader)
 	}
 	return nil
 }
