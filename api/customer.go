@@ -1,6 +1,10 @@
 package api
 
-import "prearm/protocol/checkin"
+import (
+	"time"
+
+	"prearm/protocol/checkin"
+)
 
 // MaxCustomerDevices is the most devices that one customer's id may stand for, so that a prefix which many names share changes none of them.
 const MaxCustomerDevices = 100
@@ -23,4 +27,5 @@ const MaxRemoval = 1000
 type Removal struct {
 	Devices []checkin.DeviceID `json:"devices" doc:"Up to 1,000."`
 	Return  bool               `json:"return,omitempty" doc:"Put them back in service."`
+	AsOf    time.Time          `json:"as_of,omitzero" doc:"Only from the authority. It repeats what a copy of the audit log had at this time, so a later copy overrides it."`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"time"
 
 	"prearm/api"
 	"prearm/protocol/checkin"
@@ -33,7 +34,12 @@ func (c *Client) ReturnCustomer(ctx context.Context, id string) error {
 
 // SetRemoved takes any number of devices out of service, or puts them back. After an error some may have been changed.
 func (c *Client) SetRemoved(ctx context.Context, devices []checkin.DeviceID, removed bool) error {
+	return c.SetRemovedAsOf(ctx, devices, removed, time.Time{})
+}
+
+// SetRemovedAsOf is [Client.SetRemoved] for a replay of the audit log: see [api.Removal].
+func (c *Client) SetRemovedAsOf(ctx context.Context, devices []checkin.DeviceID, removed bool, asOf time.Time) error {
 	return inParts(devices, api.MaxRemoval, "are changed", func(part []checkin.DeviceID) error {
-		return c.Call(ctx, http.MethodPost, "/v1/removals", api.Removal{Devices: part, Return: !removed}, nil)
+		return c.Call(ctx, http.MethodPost, "/v1/removals", api.Removal{Devices: part, Return: !removed, AsOf: asOf}, nil)
 	})
 }

@@ -3,26 +3,34 @@ package annals
 import (
 	"fmt"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // A Removal takes some devices out of service, or returns them.
 type Removal struct {
 	Devices []checkin.DeviceID
 	Return  bool `json:",omitempty"`
+	// AsOf, unless zero, says that it repeats what a copy of the audit log had at that time.
+	AsOf unit.UTC `json:",omitempty"`
 }
 
 // An audit entry is text, and copies of old ones must stay readable, so this wording is fixed.
-var removal = regexp.MustCompile(`^(removed from|returned to) service: \[([0-9a-f ]+)\]$`)
+var removal = regexp.MustCompile(`^(removed from|returned to) service: \[([0-9a-f ]+)\](?: as of (\d+))?$`)
 
 // String returns the audit log's words for it.
 func (r Removal) String() string {
+	text := fmt.Sprint("removed from service: ", r.Devices)
 	if r.Return {
-		return fmt.Sprint("returned to service: ", r.Devices)
+		text = fmt.Sprint("returned to service: ", r.Devices)
 	}
-	return fmt.Sprint("removed from service: ", r.Devices)
+	if r.AsOf != 0 {
+		text += fmt.Sprint(" as of ", int64(r.AsOf))
+	}
+	return text
 }
 
 // RemovalIn returns what an audit entry removes or returns. That has no devices if the entry is about something else.
@@ -31,7 +39,8 @@ func RemovalIn(action string) Removal {
 	if parts == nil {
 		return Removal{}
 	}
-	return Removal{Devices: devicesIn(parts[2]), Return: parts[1] == "returned to"}
+	first, _ := strconv.ParseInt(parts[3], 10, 64) // zero if there is none
+	return Removal{Devices: devicesIn(parts[2]), Return: parts[1] == "returned to", AsOf: unit.UTC(first)}
 }
 
 // BeginsMove reports whether an audit entry is the start of a move.

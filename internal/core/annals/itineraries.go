@@ -1,6 +1,7 @@
 package annals
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -35,6 +36,10 @@ type Itinerary struct {
 	Through unit.UTC
 	// Repeated has the date of each leg that has one, and when an earlier replay had last made it again, or zero.
 	Repeated map[unit.UTC]unit.UTC `json:",omitempty"`
+	// Goal is the operator's last move of it, if that is later than every leg. It is where the device ends.
+	Goal Leg `json:",omitzero"`
+	// Left, unless zero, is the shard from which the operator has sent it since any leg was begun.
+	Left shard.ID `json:",omitempty"`
 }
 
 // Itineraries are by device.
@@ -51,6 +56,9 @@ func (all *Itineraries) Add(moves []Move, forgotten logbook.Past) (added int) {
 		}
 		for _, id := range m.Devices {
 			if own := (*all)[id]; own.Through < m.At {
+				if own.Goal.At < m.At { // it was forgotten by a later recovery than the one that the operator's move followed
+					own.Goal, own.Left = Leg{}, 0
+				}
 				if own.Legs, own.Through = append(own.Legs, m.Leg), m.At; m.Dated {
 					if own.Repeated == nil {
 						own.Repeated = make(map[unit.UTC]unit.UTC)
@@ -78,12 +86,18 @@ func (all Itineraries) Follow(t topology.Topology) (routes []topology.Route, dat
 	dates = make(map[shard.ID][]moves.Arrival)
 	for _, id := range all.Unfinished() {
 		own, r := all[id], t.Routes.Of(id)
+		if r.To == 0 {
+			own.giveWay(t, r.At)
+		}
 		for r.To == 0 && len(own.Legs) > 0 {
 			leg := own.Legs[0]
 			region, _ := t.Region(leg.Region)
-			if slices.Contains(region.Shards, r.At) {
+			if own.Left = 0; slices.Contains(region.Shards, r.At) {
 				if own.Legs, own.Begun = own.Legs[1:], false; leg.Dated {
 					dates[r.At] = append(dates[r.At], moves.Arrival{Device: id, At: leg.At})
+				}
+				if len(own.Legs) == 0 && own.Goal.Region != "" && own.Goal.Region != leg.Region {
+					own.Legs = []Leg{own.Goal}
 				}
 				continue
 			}
@@ -99,16 +113,49 @@ func (all Itineraries) Follow(t topology.Topology) (routes []topology.Route, dat
 	return routes, dates
 }
 
-// Divert reports whether an operator's move of a device is to be made. It is not if its itinerary goes there. Otherwise that ends.
-func (all Itineraries) Divert(id checkin.DeviceID, region string) bool {
-	own := all[id]
-	if slices.ContainsFunc(own.Legs, func(l Leg) bool { return l.Region == region }) {
-		return false
+// giveWay has a device go straight to its goal, if it has been moved by hand already, or if a leg would wait for its region.
+// A stay that has no date leaves its region in the forgotten time unknown, so no statement is wrong for that (promise 10).
+func (own *Itinerary) giveWay(t topology.Topology, at shard.ID) {
+	moved := own.Left != 0 && t.InTwoRegions(own.Left, at)
+	holdsUp := func(l Leg) bool {
+		region, _ := t.Region(l.Region)
+		return l.Region != own.Goal.Region && (moved || region.Retired || len(region.Shards) == 0)
 	}
-	if len(own.Legs) > 0 {
-		all[id] = Itinerary{Through: own.Through, Repeated: own.Repeated}
+	switch {
+	case own.Goal.Region == "" || !slices.ContainsFunc(own.Legs, holdsUp):
+	case moved:
+		own.Legs = nil
+	case !isIn(t, own.Goal.Region, at):
+		own.Legs, own.Begun = []Leg{own.Goal}, false
 	}
-	return true
+}
+
+func isIn(t topology.Topology, name string, id shard.ID) bool {
+	region, _ := t.Region(name)
+	return slices.Contains(region.Shards, id)
+}
+
+// Leads reports whether an operator's move of a device waits for its forgotten ones. It does if they pass through
+// that region, or start from it: nothing else would then tell statements that the device was ever elsewhere.
+func (all Itineraries) Leads(t topology.Topology, id checkin.DeviceID, region string) bool {
+	legs := all[id].Legs
+	return len(legs) > 0 && (isIn(t, region, t.ShardOf(id)) || slices.ContainsFunc(legs, func(l Leg) bool { return l.Region == region }))
+}
+
+// Divert notes an operator's move of a device, so that no forgotten one, which is older, has the last word.
+// mayReplay says that a copy of the audit log may yet be read.
+func (all *Itineraries) Divert(t topology.Topology, id checkin.DeviceID, goal Leg, mayReplay bool) {
+	own := (*all)[id]
+	if !mayReplay && len(own.Legs) == 0 {
+		return
+	}
+	if own.Goal = goal; !all.Leads(t, id, goal.Region) {
+		own.Legs, own.Begun, own.Left = nil, false, cmp.Or(own.Left, t.ShardOf(id))
+	}
+	if *all == nil {
+		*all = make(Itineraries)
+	}
+	(*all)[id] = own
 }
 
 // Arrivals returns the audit log's words for the devices that some new routes bring to other regions.

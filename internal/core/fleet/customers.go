@@ -97,6 +97,9 @@ func (s *State) remove(x *Removal, c *Command) (string, *Refusal) {
 	if len(devices) == 0 || len(devices) > api.MaxRemoval {
 		return "", refuse(Invalid, "%d devices: send 1 to %d at a time", len(devices), api.MaxRemoval)
 	}
+	if x.AsOf != 0 && c.Bearer != nil || x.AsOf < 0 {
+		return "", refuse(Forbidden, "only the authority may give as_of, which must be after 1970: leave it out")
+	}
 	if refusal := s.refuseOverAllowance(&s.Allowances.Removals, len(devices), s.removalsPerDay(), "remove or return", c); refusal != nil {
 		return "", refusal
 	}
@@ -114,5 +117,5 @@ func (s *State) remove(x *Removal, c *Command) (string, *Refusal) {
 		return "", refusal
 	}
 	s.spend(&s.Allowances.Removals, len(devices), s.removalsPerDay(), c)
-	return annals.Removal{Devices: devices, Return: x.Return}.String(), nil
+	return annals.Removal{Devices: devices, Return: x.Return, AsOf: x.AsOf}.String(), nil
 }

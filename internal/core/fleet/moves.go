@@ -55,24 +55,28 @@ func (s *State) move(m *Move, c *Command) (string, *Refusal) {
 	}
 	var changed []topology.Route
 	for _, id := range m.Devices {
-		if !s.Annals.Itineraries.Divert(id, m.Region) {
-			continue
-		}
-		if r, moves := t.RouteTo(region, id); moves {
+		if r, moves := t.RouteTo(region, id); moves && !s.Annals.Itineraries.Leads(t, id, m.Region) {
 			changed = append(changed, r)
 		}
-	}
-	if changed == nil {
-		return "", nil
 	}
 	routes := t.Routes.With(changed...)
 	if len(routes) > topology.MaxRoutes {
 		return "", refuse(Conflict, "over %d devices would have been moved, which is the most: revoke these, and enrol them in their new region", topology.MaxRoutes)
 	}
-	s.spend(&s.Allowances.Moves, len(changed), s.movesPerDay(), c)
+	led, mayReplay := 0, len(annals.Lately(s.Past, s.Time)) > 0
+	for _, id := range m.Devices {
+		if s.Annals.Itineraries.Leads(t, id, m.Region) {
+			led++
+		}
+		s.Annals.Itineraries.Divert(t, id, annals.Leg{Region: m.Region, At: s.Time}, mayReplay)
+	}
+	if len(changed)+led == 0 {
+		return "", nil
+	}
+	s.spend(&s.Allowances.Moves, len(changed)+led, s.movesPerDay(), c)
 	s.Config = s.Config.next()
 	s.Config.setRoutes(routes)
-	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed), "device"), m.Region, m.Devices), nil
+	return fmt.Sprintf("began to move %s to region %q: %v", counted(len(changed)+led, "device"), m.Region, m.Devices), nil
 }
 
 // followItineraries takes the forgotten moves one step on.

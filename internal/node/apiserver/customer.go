@@ -11,6 +11,7 @@ import (
 	"prearm/internal/core/fleet"
 	"prearm/internal/sys/clock"
 	"prearm/protocol/checkin"
+	"prearm/protocol/unit"
 )
 
 // CustomerPath names a customer in a route.
@@ -103,8 +104,12 @@ func (s *Server) removeDevices(ctx context.Context, in *body[api.Removal]) (*str
 
 // remove waits for a device that is between two shards, and then until the shards have obeyed.
 func (s *Server) remove(ctx context.Context, change uint64, r api.Removal) error {
+	removal := fleet.Removal{Devices: r.Devices, Return: r.Return}
+	if !r.AsOf.IsZero() {
+		removal.AsOf = unit.FromTime(r.AsOf)
+	}
 	for {
-		err := s.do(ctx, fleet.Command{ID: change, Change: &fleet.Removal{Devices: r.Devices, Return: r.Return}})
+		err := s.do(ctx, fleet.Command{ID: change, Change: &removal})
 		if err == nil {
 			return s.awaitObeyed(ctx, each(r.Devices, s.shardOf))
 		}

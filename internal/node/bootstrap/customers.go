@@ -43,42 +43,69 @@ func UndoCustomers(ctx context.Context, c *client.Client, tokens []string, since
 	for _, e := range audit {
 		undoing.Read(e.Action, slices.Contains(tokens, e.Actor) && !e.Time.Before(since))
 	}
-	done, err := setRemoved(ctx, c, undoing.Removed)
+	done, err := setRemoved(ctx, c, undoing.Removed, time.Time{})
 	if err == nil {
 		done.Moved, err = moveBack(ctx, c, undoing.Regions)
 	}
 	return done, err
 }
 
-// RepeatRemovals removes and returns devices as a copy of the audit log last had them. It leaves
-// alone those of which the cluster's own log has a later word, so repeating it undoes nothing.
-func RepeatRemovals(ctx context.Context, c *client.Client, copied []api.AuditEntry) (Mended, error) {
-	due, said := make(map[checkin.DeviceID]bool), make(map[checkin.DeviceID]time.Time)
-	for _, e := range copied {
+// datesRemovalsFrom is the first format that takes [api.Removal.AsOf].
+const datesRemovalsFrom = 5
+
+// A word is the last that an audit log has on whether a device is removed, with the time at which that was first said.
+type word struct {
+	removed bool
+	at      time.Time
+}
+
+func lastWords(audit []api.AuditEntry) map[checkin.DeviceID]word {
+	words := make(map[checkin.DeviceID]word)
+	for _, e := range audit {
 		r := annals.RemovalIn(e.Action)
+		w := word{!r.Return, e.Time}
+		if r.AsOf != 0 {
+			w.at = r.AsOf.Time()
+		}
 		for _, id := range r.Devices {
-			due[id], said[id] = !r.Return, e.Time
+			words[id] = w
 		}
 	}
-	if len(due) == 0 {
+	return words
+}
+
+// RepeatRemovals removes and returns devices as a copy of the audit log last had them. It leaves alone those of which the
+// cluster's own log has a later word. A replay counts by the time of its copy, so copies may be read in any order, and twice.
+func RepeatRemovals(ctx context.Context, c *client.Client, copied []api.AuditEntry) (Mended, error) {
+	said := lastWords(copied)
+	if len(said) == 0 {
 		return Mended{}, nil
 	}
-	own, err := c.Audit(ctx, 0)
+	audit, err := c.Audit(ctx, 0)
 	if err != nil {
 		return Mended{}, err
 	}
-	for _, e := range own {
-		for _, id := range annals.RemovalIn(e.Action).Devices {
-			if !e.Time.Before(said[id]) {
-				delete(due, id)
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return Mended{}, err
+	}
+	own, due := lastWords(audit), make(map[checkin.DeviceID]bool)
+	var asOf time.Time
+	for id, w := range said {
+		if own[id].at.Before(w.at) {
+			if due[id] = w.removed; w.at.After(asOf) {
+				asOf = w.at
 			}
 		}
 	}
-	return setRemoved(ctx, c, due)
+	if cluster.Format < datesRemovalsFrom {
+		asOf = time.Time{}
+	}
+	return setRemoved(ctx, c, due, asOf)
 }
 
 // setRemoved also orders what is so already. A shard may remember what the audit log has lost, and a later undoing goes by the log.
-func setRemoved(ctx context.Context, c *client.Client, due map[checkin.DeviceID]bool) (done Mended, _ error) {
+func setRemoved(ctx context.Context, c *client.Client, due map[checkin.DeviceID]bool, asOf time.Time) (done Mended, _ error) {
 	ids := slices.Sorted(maps.Keys(due))
 	devices, err := lookUp(ctx, c, ids)
 	if err != nil {
@@ -98,7 +125,7 @@ func setRemoved(ctx context.Context, c *client.Client, due map[checkin.DeviceID]
 	}
 	for _, removed := range []bool{true, false} {
 		if changes[removed] != nil && err == nil {
-			err = c.SetRemoved(ctx, changes[removed], removed)
+			err = c.SetRemovedAsOf(ctx, changes[removed], removed, asOf)
 		}
 	}
 	done.Removed, done.Returned = changed[true], changed[false]
