@@ -41,6 +41,8 @@ type PeriodFloor struct {
 	Running bool
 	// Parts say how WattMillis was spread over the period. They may add up to a little more.
 	Parts FloorParts `json:",omitempty"`
+	// Lost are the times, from this period on, that the shard has lost. It may have held more in them. They come only with Parts.
+	Lost []timeline.Range `json:",omitempty"`
 }
 
 // Whole reports whether all of the period is accounted for, so that Lowest holds throughout.
@@ -61,6 +63,27 @@ func (a *Record) Answer(t *timeline.Timeline, q Query, doubted iter.Seq2[uint64,
 		}
 	}
 	return floors
+}
+
+// WithLost adds the times that a shard has lost to its answer.
+func WithLost(floors []PeriodFloor, lost []timeline.Range, q Query) []PeriodFloor {
+	for _, r := range lost {
+		if q.FloorParts && r.From <= q.To && r.To > q.From {
+			var i int
+			floors, i = withPeriod(floors, PeriodOf(max(r.From, q.From)))
+			floors[i].Lost = append(floors[i].Lost, r)
+		}
+	}
+	return floors
+}
+
+// withPeriod returns floors that have the period which begins at a time, and its place among them.
+func withPeriod(floors []PeriodFloor, from unit.UTC) (_ []PeriodFloor, place int) {
+	i, found := slices.BinarySearchFunc(floors, from, func(f PeriodFloor, t unit.UTC) int { return cmp.Compare(f.From, t) })
+	if !found {
+		floors = slices.Insert(floors, i, PeriodFloor{From: from})
+	}
+	return floors, i
 }
 
 // holding returns the spans that have any of some runs of log entries.
@@ -85,10 +108,8 @@ func (a spans) holding(runs iter.Seq2[uint64, uint64]) (found spans) {
 // so that a change of product does not look like one of the clock.
 func (a spans) withDatings(floors []PeriodFloor, times *timeline.Map, q Query) []PeriodFloor {
 	for p := range a.pieces(times, q.From, q.To) {
-		i, found := slices.BinarySearchFunc(floors, p.period, func(f PeriodFloor, t unit.UTC) int { return cmp.Compare(f.From, t) })
-		if !found {
-			floors = slices.Insert(floors, i, PeriodFloor{From: p.period})
-		}
+		var i int
+		floors, i = withPeriod(floors, p.period)
 		if q.FloorParts {
 			floors[i].Parts = append(floors[i].Parts, p.parts(q.Sold)...)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"prearm/internal/core/logbook"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -47,6 +48,18 @@ func (b *Deposit) Index(minute int64) {
 	}
 }
 
+// OutlastExports keeps a deposit that is exported from an earlier export's [Expiry], which must not reach one that it never
+// held. After a loss it could: the export may have counted a forgotten entry with this one's number.
+func (b *Deposit) OutlastExports(log *logbook.Book) {
+	switch {
+	case !log.HasLost() || len(b.Minutes) == 0:
+	case HasRecords(b.Minutes):
+		b.Index(RecordMinutes + Minute(plan.QuarterOf(log.Recovered())))
+	case b.Minutes[0] >= 0:
+		b.Index(Minute(log.Now))
+	}
+}
+
 // A Writer makes one deposit of reports after another, and reuses its memory.
 type Writer struct {
 	packer packer
@@ -67,10 +80,7 @@ func (w *Writer) Add(id checkin.DeviceID, r *checkin.Report, encoded []byte, log
 		minute = VagueMinutes + Minute(log.Now)
 	}
 	w.keys.Index(minute)
-	if log.HasLost() {
-		// An export may have counted a forgotten entry with this number. Its [Expiry] must not reach a deposit that it never held.
-		w.keys.Index(Minute(log.Now))
-	}
+	w.keys.OutlastExports(log)
 }
 
 // Deposit returns what has been added.

@@ -39,6 +39,13 @@ func (e Expiry) Covers(earlier Expiry) bool {
 	return e.Through >= earlier.Through && e.Dated >= earlier.Dated && e.Vague >= earlier.Vague
 }
 
+// CutTo returns e without the entries after one. It is for a log that has lost those, whose
+// new entries with the same numbers no earlier export reaches: see [Deposit.OutlastExports].
+func (e Expiry) CutTo(through uint64) Expiry {
+	e.Through = min(e.Through, through)
+	return e
+}
+
 // ExpiryOf returns the Expiry that keeps every report which a query from the given time onwards would
 // read, however the cluster's clock has stepped.
 func ExpiryOf(t timeline.Timeline, before unit.UTC, through uint64, clocks timeline.Evidence) Expiry {

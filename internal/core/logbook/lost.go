@@ -53,6 +53,9 @@ func (l *Book) Redone(index uint64, at unit.UTC) bool { return DatedInLostTime(l
 // HasLost reports whether the log has ever lost entries.
 func (l *Book) HasLost() bool { return len(l.lost) > 0 }
 
+// Recovered returns when the last lost time ended, or now if it has yet to. There must be one.
+func (l *Book) Recovered() unit.UTC { return cmp.Or(l.lost[len(l.lost)-1].To.Time, l.Now) }
+
 // AfterAllLosses reports whether the log has lost entries, but none since the given one.
 func (l *Book) AfterAllLosses(index uint64) bool {
 	return l.HasLost() && l.lost[len(l.lost)-1].After < index
@@ -108,6 +111,14 @@ func (l *Book) LostBefore(index uint64) []LostTime {
 	return slices.DeleteFunc(slices.Clone(l.lost), func(g LostTime) bool { return g.open() || g.After >= index })
 }
 
+// LostOn returns the true times of all that have ended.
+func (l *Book) LostOn(times *timeline.Map) (lost []timeline.Range) {
+	for _, g := range l.LostBefore(l.Index + 1) {
+		lost = append(lost, timeline.Range{From: times.Locate(g.From).Best, To: times.Locate(g.To).Best})
+	}
+	return lost
+}
+
 // repeatTime is how long after a restore an operator may still be repeating forgotten changes.
 const repeatTime = 7 * 24 * time.Hour
 
@@ -124,7 +135,7 @@ func (l *Book) MayHideChanges(at unit.UTC) bool {
 	if !l.HasLost() {
 		return false
 	}
-	ended := cmp.Or(l.lost[len(l.lost)-1].To.Time, l.Now)
+	ended := l.Recovered()
 	within := at == 0 || l.lost[0].From.Time <= at && at <= ended.Add(contract.MaxLease)
 	return within && l.Now.Sub(ended) < repeatTime
 }

@@ -41,13 +41,14 @@ func Month(span settlement.Span, regions []topology.Region, books *fleet.Month, 
 		m.Regions = append(m.Regions, emptyMonth(region.Name))
 	}
 	rates, all := make(map[string]earnings.Rates), stretchesOf(span, regions, books.Sales, floors)
+	lost := lossesOf(regions, books, floors)
 	for rest := all; len(rest) > 0; {
 		hour := settlement.Span{From: rest[0].From, To: min(rest[0].From.Add(time.Hour), span.To)}
 		n, events := sort.Search(len(rest), func(i int) bool { return rest[i].From >= hour.To }), eventsIn(books.Events, hour)
 		for i, region := range regions {
 			row, own := rest[:n].hour(i, region.Name, events)
 			row.Delivered, row.RegionUnknown = delivered(events, region, hour)
-			row.Forgotten = slices.ContainsFunc(rest[:n], func(s stretch) bool { return s.lostPay(i, region.Name, books.Forgotten) })
+			row.Forgotten = slices.ContainsFunc(rest[:n], func(s stretch) bool { return s.lostPay(i, region.Name, lost.bearingOn(region.Name, &s)) })
 			addHour(&m.Regions[i], &row)
 			m.Hours, rates[region.Name] = append(m.Hours, row), append(rates[region.Name], own...)
 		}

@@ -52,7 +52,7 @@ func (b *Book) BeginLog(q LogQuery, log *logbook.Book) *LogReader {
 		seconds := q.To.Sub(q.From) / time.Second
 		r.log.Seconds, r.log.Unknown = make([]measured.Second, seconds), make([]bool, seconds)
 	}
-	r.log.Lost = lostIn(r.times, log)
+	r.log.Lost = log.LostOn(r.times)
 	for _, lost := range r.log.Lost {
 		r.doubt(lost.From, lost.To)
 	}
@@ -61,14 +61,6 @@ func (b *Book) BeginLog(q LogQuery, log *logbook.Book) *LogReader {
 		r.add(&m)
 	}
 	return r
-}
-
-// lostIn returns the true times of those that a log has lost.
-func lostIn(times *timeline.Map, log *logbook.Book) (lost []timeline.Range) {
-	for _, l := range log.LostBefore(log.Index + 1) {
-		lost = append(lost, timeline.Range{From: times.Locate(l.From).Best, To: times.Locate(l.To).Best})
-	}
-	return lost
 }
 
 // doubt marks the seconds from one time until another.

@@ -67,7 +67,7 @@ func (b *Book) BeginRecords(q RecordsQuery, log *logbook.Book) *RecordsReader {
 	r.times = r.leaf.timeline.Map(q.Clocks)
 	r.quarter = tally.NewQuarter(q.At, locator(r.times))
 	_ = r.add(b.page.Data, append(slices.Clip(b.ended), b.running)) // it wrote them
-	for _, lost := range lostIn(r.times, log) {
+	for _, lost := range log.LostOn(r.times) {
 		if lost.From < q.At.Add(plan.Quarter) && lost.To > q.At { // nothing says which of the homes held a share
 			for i := range b.homes {
 				if b.homes[i].paid.until != 0 {

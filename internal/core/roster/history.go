@@ -60,10 +60,15 @@ func (r *Roster) Disown(position int, index uint64) (first bool) {
 	return first
 }
 
-// Backdate says that the members from a position on were first enrolled in a lost time.
-func (r *Roster) Backdate(position int, log *logbook.Book) {
+// Backdate says that the members from a position on were first enrolled in a lost time. Unless it is zero, obeyed is
+// when the fleet group heard so. If that does not lie in a lost time, the receipt was late, and the date is not known.
+func (r *Roster) Backdate(position int, obeyed unit.UTC, log *logbook.Book) {
 	for i := position; i < len(r.members); i++ {
-		r.members[i].Earliest = log.ForgottenSince()
+		if m := &r.members[i]; log.Redone(m.Index, obeyed) {
+			m.Enrolled = obeyed
+		} else {
+			m.Earliest = log.ForgottenSince()
+		}
 	}
 }
 
@@ -77,7 +82,7 @@ type comeback struct {
 // forgotten since the device's enrolment, then that plan is from an earlier enrolment.
 func (r *Roster) NoteFirstRequest(position int, q *checkin.Request, log *logbook.Book) {
 	m := &r.members[position]
-	if q.Version != 0 && log.AfterAllLosses(m.Index) && m.Earliest == (checkin.Moment{}) {
+	if q.Version != 0 && log.AfterAllLosses(m.Index) && m.Earliest == (checkin.Moment{}) && !log.Redone(m.Index, m.Enrolled) {
 		m.Earliest = log.ForgottenSince()
 		r.comebacks = append(r.comebacks, comeback{position, log.Index})
 	}

@@ -126,7 +126,10 @@ func gapsAround(e Event, gaps []logbook.LostTime, times *timeline.Map) (around e
 
 // hide reports whether a device's enrolment or revocation may repeat a forgotten one, from either side of the event.
 func (a eventGaps) hide(m *roster.Member) bool {
-	enrolledAfter := func(g logbook.LostTime) bool { return m.Index > g.After }
+	enrolledAfter := func(g logbook.LostTime) bool {
+		dated := m.Earliest == checkin.Moment{} && logbook.DatedInLostTime([]logbook.LostTime{g}, m.Index, m.Enrolled+m.EnrolledAhead)
+		return m.Index > g.After && !dated
+	}
 	// One that came with a credential was first enrolled in some gap, which may be one after the event.
 	heldSinceBefore := m.Earliest != checkin.Moment{} && m.Enrolled <= a.end
 	return a.hideRevocation(m) || slices.ContainsFunc(a.meeting, enrolledAfter) || heldSinceBefore && slices.ContainsFunc(a.later, enrolledAfter)

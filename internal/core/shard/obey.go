@@ -37,7 +37,7 @@ func (s *Shard) obey(o *directive.Order) ([]roster.Member, error) {
 	switch {
 	case len(o.Enroll) > 0:
 		if o.Repeats != (directive.Place{}) {
-			defer s.roster.Backdate(s.roster.Len(), &s.log)
+			defer s.roster.Backdate(s.roster.Len(), o.Obeyed, &s.log)
 		}
 		defer s.tagNewcomers(o, s.roster.Len())
 		return s.enroll(o.Enroll, o.LeastShare)

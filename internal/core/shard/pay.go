@@ -14,7 +14,11 @@ import (
 
 // Availability returns the floor in each period that overlaps the query's true times, in order.
 func (s *Shard) Availability(q availability.Query) []availability.PeriodFloor {
-	return s.availability.Answer(&s.log.Timeline, q, s.stays.Unended(s.mover))
+	floors := s.availability.Answer(&s.log.Timeline, q, s.stays.Unended(s.mover))
+	if !s.log.HasLost() {
+		return floors
+	}
+	return availability.WithLost(floors, s.log.LostOn(s.log.Map(q.Clocks)), q)
 }
 
 // BeginHeldSum returns the sum of the tallies that are not yet in the history.
