@@ -59,7 +59,7 @@ faults: [%s]
 func TestASmallRegionRecoversBesideTwoFalseResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C171", "not recovered: north is reported at") {
+	if known.BugDownTo(t, "C171", "not recovered: north is reported at # of", 0.7) {
 		return
 	}
 	playFalseResponses(t, "static", "")
@@ -96,7 +96,7 @@ fleet: {stuck: {share: 0.05}`+fleet+`}`), powerLoss).demandRecovery(t)
 func TestARegionIsWholeALeaseAfterItsHomesLostPowerInADip(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "V11", "could deliver only") {
+	if known.BugDownTo(t, "V11", "could deliver only # of", 0.2) {
 		return
 	}
 	o := play(t, parsed(t, `{name: dark, duration: 90s, contract: {lease: 12s}, regions: [{name: north, devices: 200, mw: 0.07}],

@@ -272,7 +272,7 @@ faults: [{at: 5s, do: cut_region, region: north, for: 22s}]
 func TestARegionIsWholeSoonAfterADipThatBeganAsItsCutHealed(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C7", "the north could deliver only") {
+	if known.BugDownTo(t, "C7", "the north could deliver only # of", 0.3) {
 		return
 	}
 	o := play(t, parsed(t, `
@@ -291,7 +291,7 @@ faults: [{at: 5s, do: cut_region, region: north, for: 34.5s}]`), crash)
 func TestARegionIsWholeSoonAfterTwoDipsThatBeganAsItsCutHealed(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C7", "the north could deliver only") {
+	if known.BugDownTo(t, "C7", "the north could deliver only # of", 0.4) {
 		return
 	}
 	o := play(t, parsed(t, `

@@ -36,7 +36,7 @@ func TestASwapUnderAShortLeaseKeepsBothReserves(t *testing.T) {
 // Lines 15 and 17. The other homes read too near the trigger to say that the silent ones have come to rest.
 func TestSilentHomesAreReplacedThoughALineRestsNearItsTrigger(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "C1390", "W are armed") {
+	if known.BugDownTo(t, "C1390", "# W are armed", 40_000) {
 		return
 	}
 	play(t, cutAtRest(t, 49.915, 25*time.Second), crash, at(90*time.Second), armedInAll(48_500))
@@ -87,7 +87,7 @@ func TestANewRegionOfUnsteadyLoadsIsNeverShort(t *testing.T) {
 // Line 17. The nodes that die take two shards' majorities with them. Those shards' homes have come to rest, and so fall back.
 func TestALostShardsShareIsTakenOverWhileALineIsAtRest(t *testing.T) {
 	depth.SkipUnlessLong(t)
-	if known.Bug(t, "C1450", "W are armed") {
+	if known.BugDownTo(t, "C1450", "# W are armed", 97_000) {
 		return
 	}
 	play(t, parsed(t, `{name: shards-lost-at-rest, duration: 170s, cluster: {nodes: 9, zones: 3},

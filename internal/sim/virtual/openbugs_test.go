@@ -17,7 +17,7 @@ import (
 func TestAShareMovesWithinALeaseFromARegionThatIsCutOff(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C20", "the north could deliver only") {
+	if known.BugDownTo(t, "C20", "the north could deliver only # of", 0.28) {
 		return
 	}
 	play(t, parsed(t, `
@@ -34,7 +34,7 @@ amendments: [{at: 20s, mw: {north: 0.24, south: 0.01}}]`), crash).demandWholeReg
 func TestADroopShareMovesWithinALeaseOfACutOffRegionsResponses(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "C24", "the south has only") {
+	if known.BugDownTo(t, "C24", "the south has only # W", 105_000) {
 		return
 	}
 	play(t, parsed(t, `
@@ -58,7 +58,7 @@ faults: [{at: 20s, do: cut_region, region: north, for: 40s}]`), crash, at(37*tim
 func TestRegionsKeepTheirReserveThroughASwapInATimedResponse(t *testing.T) {
 	depth.SkipUnlessLong(t)
 	t.Parallel()
-	if known.Bug(t, "K56", "the south could deliver only") {
+	if known.BugDownTo(t, "K56", "the south could deliver only # of", 0.02) {
 		return
 	}
 	play(t, parsed(t, `

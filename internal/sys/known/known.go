@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -38,11 +40,22 @@ func FailureExpected() bool { return os.Getenv(expecting) != "" }
 // To see the failure itself, set PREARM_KNOWN to the test's name.
 func Bug(t *testing.T, name, symptom string) (played bool) {
 	t.Helper()
+	return play(t, name, func(output []byte, failed bool) string { return judge(output, failed, symptom) })
+}
+
+// BugDownTo is Bug for a symptom that has a figure, for which # stands. The test also fails if that is ever under least.
+func BugDownTo(t *testing.T, name, symptom string, least float64) (played bool) {
+	t.Helper()
+	return play(t, name, func(output []byte, failed bool) string { return judgeFigure(output, failed, symptom, least) })
+}
+
+func play(t *testing.T, name string, judge func(output []byte, failed bool) (wrong string)) (played bool) {
+	t.Helper()
 	if InEarnest(t) {
 		return false
 	}
 	output, err := alone(t).CombinedOutput()
-	if wrong := judge(output, err != nil, symptom); wrong != "" {
+	if wrong := judge(output, err != nil); wrong != "" {
 		t.Errorf("this test is marked as showing bug %s, but %s:\n%s", name, wrong, output)
 	} else {
 		t.Logf("failed as expected: bug %s is open", name)
@@ -81,4 +94,15 @@ func judge(output []byte, failed bool, symptom string) string {
 		return "it failed in another way too"
 	}
 	return ""
+}
+
+func judgeFigure(output []byte, failed bool, symptom string, least float64) string {
+	pattern := regexp.MustCompile(strings.Replace(regexp.QuoteMeta(symptom), "#", `([0-9.e-]+)`, 1))
+	for _, said := range pattern.FindAllSubmatch(output, -1) {
+		if figure, err := strconv.ParseFloat(string(said[1]), 64); err != nil || figure < least {
+			return fmt.Sprintf("it has grown: %s, where the mark allows down to %v", said[0], least)
+		}
+		symptom = string(said[0])
+	}
+	return judge(output, failed, symptom)
 }

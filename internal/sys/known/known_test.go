@@ -20,3 +20,13 @@ func TestOnlyTheExpectedFailureIsAccepted(t *testing.T) {
 		t.Error("a mark hid a second failure")
 	}
 }
+
+func TestAMarkWithASizeIsNotOutgrown(t *testing.T) {
+	for said, accepted := range map[string]bool{
+		"only 0.3 is left": true, "only 0.29 is left": false, "only 1e-06 is left": false, "only 0.4 is left\nonly 0.2 is left": false, "nothing is left": false,
+	} {
+		if wrong := judgeFigure([]byte(said), true, "only # is left", 0.3); (wrong == "") != accepted {
+			t.Errorf("of %q it says %q", said, wrong)
+		}
+	}
+}
