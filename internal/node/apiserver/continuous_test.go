@@ -32,8 +32,14 @@ func (w *world) allowFCRN() {
 	w.ok(w.authority.Widen(w.ctx, warrant.WideningTo(plan.Envelope{LeastSustain: contract.MaxSustain, Continuous: plan.FCRN}, unit.FromTime(time.Now()))))
 }
 
+// lineHomes offer what other homes do for dips, and are rated for their reach besides.
 func (w *world) lineHomes(region string, n int) (all []*lineHome) {
-	for _, h := range w.homes(region, n) {
+	list := withKeys(region, n)
+	for i := range list {
+		list[i].Rating += lineReach
+	}
+	for _, h := range w.homesOf(list) {
+		h.withheld = lineReach
 		all = append(all, &lineHome{home: h})
 	}
 	return all
