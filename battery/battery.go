@@ -21,17 +21,9 @@ import (
 	"prearm/protocol/unit"
 )
 
-const (
-	// longestStill is the longest that a baseline stands still with no response running. A home that is cut off
-	// from the grid may never see a normal frequency.
-	longestStill = 30 * time.Minute
-	// followTime is how long a battery has to follow a new baseline. If it is then further away than the sum
-	// of these parts of its rating and of the command, a limit of its own has stopped it.
-	followTime                 = 3 * time.Second
-	offsetPercent, gainPercent = 2, 5
-	// obeyTime is how long even the smallest step may take. A reading in that time would pass its lag for an offset.
-	obeyTime = time.Second
-)
+// longestStill is the longest that a baseline stands still with no response running. A home that is cut off
+// from the grid may never see a normal frequency.
+const longestStill = 30 * time.Minute
 
 // Input is all that the sum depends on.
 type Input struct {
@@ -57,7 +49,7 @@ type Input struct {
 
 // An Order is the sum and its terms.
 type Order struct {
-	// Commanded says that the battery is to be held at Draw. If not, only Bounds and Still are set.
+	// Commanded says that the battery is to be held at Draw. If not, only Bounds, Reach and Still are set.
 	Commanded bool
 	Draw      unit.Watts
 	// Baseline is what it would draw with no response to an event. Restoring is the part of that which brings charge back,
@@ -69,9 +61,11 @@ type Order struct {
 	Gives [len(sides)]unit.Watts
 	// Bounds are what a wish is cut to, once frequency is normal.
 	Bounds Bounds
+	// Reach is how far the battery can be counted on to go towards each side, or [device.OffLimits] if it has not been seen to fall short.
+	Reach [len(sides)]unit.Watts
 	// Still says that the baseline is standing still, so that it cannot undo a response.
 	Still bool
-	// Following says that the battery is still on its way to the baseline, so that its speed in a response cannot be judged.
+	// Following says that the battery is still on its way to a new wish, in good time, so that its speed in a response cannot be judged.
 	Following bool
 	// Readying says that the baseline goes further against a side than the owner wishes, to be ready for its sale.
 	Readying [len(sides)]bool
@@ -94,60 +88,52 @@ type Manager struct {
 	lags      [len(sides)]lag
 	line      line
 	lineDrill lineDrill
+	follower  follower
 
 	grid   grid
 	easing easing
-	// movedAt is when the command last moved by enough to show, and changedAt when it did at all. The line's moves do not count.
-	movedAt, changedAt unit.Instant
-	// offset follows the readings at rest, of which the last was at read.
-	offset unit.Watts
-	read   unit.Instant
-	// stopped says, for each side, that the battery was seen to go no further that way than its reach.
-	stopped [len(sides)]bool
-	reach   [len(sides)]unit.Watts
 }
 
 // Step returns what the battery is to do from now on.
 func (m *Manager) Step(now unit.Instant, in *Input) Order {
 	normal, disturbed := m.grid.judge(now, in.Frequency)
 	still := in.busy() || disturbed && in.Holdings[plan.Low].Lent+in.Holdings[plan.High].Lent > 0
+	if !in.OffLimits && m.follower.take(in) {
+		m.line.noteMiss(m.follower.last, in.slices(plan.Low)[Continuous].Watts)
+	}
 	last, o := m.order, Order{Commanded: m.order.Commanded, Bounds: m.easing.bounds(now, in, still), Still: still}
+	var spared Bounds
+	for _, side := range sides {
+		o.Reach[side] = m.follower.most(side, now)
+		spared.set(side, in.leftByReach(side, o.Reach[side]))
+	}
+	o.Bounds = o.Bounds.within(spared.within(in.Room.bounds()))
 	if !still {
 		o.Commanded, m.wish = in.Wishes, in.cutWish(o.Bounds, m.wish)
 	}
 	if in.OffLimits || !o.Commanded {
-		*m = Manager{order: Order{Bounds: o.Bounds, Still: still && in.Wishes}, grid: m.grid}
+		*m = Manager{order: Order{Bounds: o.Bounds, Reach: o.Reach, Still: still && in.Wishes}, grid: m.grid, follower: m.follower.handedBack()}
 		return m.order
 	}
 	normal = m.runLineDrill(now, in, m.runDrills(now, in, normal))
 	limits := in.Room.bounds()
-	if last.Commanded {
-		m.watchFollowing(in)
-	}
 	m.wish = limits.cut(m.wish) // so that a baseline which a limit has cut does not come back in the response
 	resting := limits.cut(m.wish + m.restore(now, in, normal, still))
 	following := limits.cut(resting + m.followLine(now, in))
-	o.Baseline, o.Restoring = m.followed(following), resting-m.wish
-	o.Line = o.Baseline - m.followed(resting)
-	steady := m.line.note(now, following-resting, &last)
-	o.Offset = m.offset
+	o.Baseline, o.Restoring = m.follower.followed(following), resting-m.wish
+	o.Line = o.Baseline - m.follower.followed(resting)
+	o.Offset = m.offset(o.Resting())
 	m.respond(now, in, limits, &o)
 	if o.Draw = following; o.Gives != [len(sides)]unit.Watts{} {
 		o.Draw = limits.cut(o.Baseline - o.Gives[plan.Low] + o.Gives[plan.High])
 	}
-	m.noteCommand(now, in, &last, &o)
-	moved := o.Draw - steady
-	if !last.Commanded || in.busy() || max(moved, -moved) > in.Rating.Percent(1) {
-		m.movedAt = now
-	}
-	if moved != 0 {
-		m.changedAt = now
-	}
+	m.noteCommand(now, in, limits, &last, &o)
+	m.follower.tell(now, in, &o)
 	line, _ := m.lineDrawn(in)
-	o.Following = m.line.trail.place(in.Read, in.Draw-m.offset, m.line.delay).line != o.Line
+	told := m.follower.toldAt(m.follower.obeyed(in), in.step()/2)
 	for _, side := range sides {
-		m.lags[side].follow(now, side, in, line, &last, &o)
-		o.Following = o.Following || m.lags[side].open
+		m.lags[side].follow(now, side, in, line, told, &last, &o)
+		o.Following = o.Following || m.lags[side].open && now >= m.follower.lateUntil
 		o.Readying[side] = towards(side, m.wish) < min(towards(side, in.Wish), limits.towards(side), 0) && towards(side, m.wish) <= o.Bounds.towards(side)
 	}
 	m.order = o
@@ -200,6 +186,7 @@ func (m *Manager) restore(now unit.Instant, in *Input, normal, still bool) (draw
 			w = -in.roundDown(-m.restorers[side].step(now, slices, left, cushion, normal))
 		}
 		free := in.Room[back].most() - in.slices(back).Need().Watts - towards(back, m.wish)
+		free = min(free, in.leftByReach(back, m.follower.most(back, now))-towards(back, m.wish))
 		if still {
 			w = min(w, m.restoring[side])
 		}
@@ -226,38 +213,7 @@ func (m *Manager) respond(now unit.Instant, in *Input, limits Bounds, o *Order) 
 	}
 }
 
-// watchFollowing takes a reading at rest. A battery misses its command by a little, and may take much less, as when it is cold
-// or nearly full. Neither may count as delivered (promise 10): most responses to FCR-D are smaller than such an error.
-func (m *Manager) watchFollowing(in *Input) {
-	if in.busy() || in.Read.Sub(m.movedAt) < followTime || in.Read.Sub(m.changedAt) < obeyTime || in.Read == m.read {
-		return
-	}
-	commanded := m.line.recently(m.order.Draw).cut(in.Draw - m.offset)
-	tolerance := in.Rating.Percent(offsetPercent) + max(commanded, -commanded).Percent(gainPercent)
-	for _, side := range sides {
-		m.reach[side] = towards(side, in.Draw)
-		if m.stopped[side] = towards(side, commanded)-m.reach[side] > tolerance; m.stopped[side] && towards(side, commanded) > 0 {
-			m.line.stalls[side] = stall{m.reach[side], in.Read.Add(stallLasts)}
-		}
-	}
-	switch missed := in.Draw - commanded; {
-	case m.stopped != [len(sides)]bool{}:
-		m.offset = 0
-	case m.read < m.movedAt:
-		m.offset = missed
-	default:
-		m.offset = missed + (m.offset-missed)*3/4 // which evens out the meter's noise
-	}
-	m.read = in.Read
-	m.line.noteOffset(m.offset, in.slices(plan.Low)[Continuous].Watts)
-}
-
-// followed returns what the battery draws under a command.
-func (m *Manager) followed(draw unit.Watts) unit.Watts {
-	for _, side := range sides {
-		if m.stopped[side] {
-			draw = towards(side, min(towards(side, draw), m.reach[side]))
-		}
-	}
-	return draw
+// offset returns the battery's miss at a resting baseline, with as much of the line as there was when that was last measured.
+func (m *Manager) offset(resting unit.Watts) unit.Watts {
+	return m.follower.offset(m.follower.last, resting, m.follower.last.line)
 }

@@ -111,8 +111,9 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 		return device.ContinuousReading{Draw: in.Draw, Baseline: in.Draw}
 	}
 	_, line := m.lineDrawn(in)
+	draw := in.Draw - m.follower.offset(m.line.idle, o.Resting(), 0)
 	r := device.ContinuousReading{
-		Draw: in.Draw - m.line.offset, Baseline: in.Draw - m.line.offset - line, Told: -o.Line,
+		Draw: draw, Baseline: draw - line, Told: -o.Line,
 		Offer: in.lentBesideEvents(), Reach: in.Holdings[plan.Low].Lent,
 	}
 	if m.lineDrill.on { // the operators judge the line and its restoring as one
@@ -124,9 +125,9 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 	for _, side := range sides {
 		way, s, other := in.Room[side], in.slices(side), in.slices(opposite(side))[Event]
 		beneath := energy(s[Event].Watts, s[Event].Endurance)
-		most := min(m.most(side, in), m.line.stalls[side].most(in.Read))
+		most := m.most(side, in)
 		free := min(way.Watts, most)
-		if o.Still || m.stopped[side] {
+		if m.wishStays(side) {
 			free = min(free, most-towards(side, m.wish))
 		}
 		lasting := max(s[Continuous].Watts, power(way.Energy-beneath, unitSlice.RestoreBelow))
@@ -139,7 +140,7 @@ func (m *Manager) Continuous(in *Input) device.ContinuousReading {
 			taken := (s[Event].Watts*unit.Watts(100+back.Event.KeptPercent) + 99) / 100
 			r.Offer = min(r.Offer, max(s[Continuous].Watts, (way.Watts-taken)*100/unit.Watts(100+unitSlice.KeptPercent)))
 		}
-		r.Reach = min(r.Reach, withKept(way.Watts))
+		r.Reach = min(r.Reach, withKept(min(way.Watts, o.Reach[side])))
 		store -= beneath
 	}
 	r.Offer, r.Reach = max(min(r.Offer, power(store/2+in.Cushion, unitSlice.Endurance)), 0), max(r.Reach, 0)

@@ -81,6 +81,16 @@ func (in *Input) leftByHeld(side plan.Side, horizon time.Duration) unit.Watts {
 	return max(in.roundDown(min(watts, power(in.spare(side, need), horizon))), 0)
 }
 
+// leftByReach is leftByHeld for the watts of a battery that has been seen to go only so far. With no slice that way,
+// it is asked for the whole wish, and so shows when it follows again.
+func (in *Input) leftByReach(side plan.Side, reach unit.Watts) unit.Watts {
+	need := in.slices(side).Need().Watts
+	if need == 0 || reach == device.OffLimits {
+		return device.OffLimits
+	}
+	return max(in.roundDown(reach-need), 0)
+}
+
 // leftByComing returns how far a baseline may go one way, and yet be ready for the coming sales of a kind. If that is negative, the
 // battery must go the other way to arrive in time. It is made to do so by no more than the sale's own watts, and
 // what clears the energy that no sale can use. That is as much for a small part of a sale as for a large one.

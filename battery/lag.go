@@ -23,14 +23,15 @@ type lag struct {
 	pace   float64
 }
 
-// follow takes each order that is commanded, and the one before it. line is the part of the reading that follows a continuous plan.
-func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, line unit.Watts, last, o *Order) {
+// follow takes each order that is commanded, and the one before it. line is the part of the reading that follows a continuous plan,
+// and told is when the command was given that the reading is at, or zero.
+func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, line unit.Watts, told unit.Instant, last, o *Order) {
 	read, was, is := towards(side, in.Draw-o.Offset-line), towards(side, last.Resting()), towards(side, o.Resting())
 	if !last.Commanded {
 		was = read
 	}
 	if l.open && in.Read > l.readAt {
-		l.takeReading(in, read, was)
+		l.takeReading(in, read, was, told)
 	}
 	if is < was {
 		if !l.open {
@@ -42,7 +43,7 @@ func (l *lag) follow(now unit.Instant, side plan.Side, in *Input, line unit.Watt
 }
 
 // takeReading moves the baseline on towards its goal.
-func (l *lag) takeReading(in *Input, read, goal unit.Watts) {
+func (l *lag) takeReading(in *Input, read, goal unit.Watts, told unit.Instant) {
 	noise, waited, seconds := min((l.baseline-goal)/16, in.step()), in.Read.Sub(l.stepped), in.Read.Sub(l.readAt).Seconds()
 	// A response may be about as large as the step, so that the command is near the old reading. If they are the very same, only time can tell.
 	command := goal + l.gives
@@ -51,6 +52,8 @@ func (l *lag) takeReading(in *Input, read, goal unit.Watts) {
 	case waited >= followTime:
 		l.open = false
 	case !moved:
+	case told != 0 && told < l.stepped: // a command from before the step has landed, which is neither that nor a ramp
+		l.baseline = min(l.baseline, read)
 	case read > command+noise: // it has not reached even its command
 		l.ramps, l.pace, l.baseline = true, max(l.pace, float64(l.read-read)/seconds), min(l.baseline, read)
 	case l.ramps: // the response has ended its ramp early, which would otherwise have gone on

@@ -38,10 +38,12 @@ type home struct {
 	gain  int        // the percentage of its command that it draws
 	// onTheirWay are the commands that it has yet to obey, if it takes more than a tick.
 	onTheirWay []unit.Watts
-	in         battery.Input
-	manager    battery.Manager
-	order      battery.Order
-	sides      [2]fleet
+	// obeys, unless nil, takes each tick's command in the place of all that, and returns what is measured.
+	obeys   func(unit.Watts) unit.Watts
+	in      battery.Input
+	manager battery.Manager
+	order   battery.Order
+	sides   [2]fleet
 }
 
 // A fleet grants the lesser of what is offered and what it wants.
@@ -89,6 +91,9 @@ func (h *home) run(d time.Duration, hz unit.Millihertz) {
 		h.stored += float64(h.draw) * tick.Seconds()
 		commands := slices.Concat(h.onTheirWay, []unit.Watts{h.order.Draw})
 		h.now, h.draw, h.onTheirWay = h.now.Add(tick), min(commands[0].Percent(h.gain), h.takes), commands[1:]
+		if h.obeys != nil {
+			h.draw = h.obeys(h.order.Draw)
+		}
 		h.in.Draw, h.in.Read, h.in.Frequency = h.draw, h.now, hz
 		h.in.Room[plan.Low] = battery.Way{Watts: rating, Energy: unit.Joules(h.stored - reserve)}
 		h.in.Room[plan.High] = battery.Way{Watts: rating, Energy: unit.Joules(h.full - h.stored)}

@@ -87,12 +87,10 @@ func (t trail) hasLine() bool {
 	return slices.ContainsFunc(t, func(c command) bool { return c.line != 0 })
 }
 
-func abs(w unit.Watts) unit.Watts { return max(w, -w) }
-
-// noteCommand puts a new order on the trail.
-func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
-	t := &m.line.trail
-	if t.pass(in.Read, in.Draw-m.offset, max(followTime, in.continuous().Product.Terms().FullWithin)) {
+// noteCommand puts a new order on the trail, once it is clear of those before it.
+func (m *Manager) noteCommand(now unit.Instant, in *Input, limits Bounds, last, o *Order) {
+	t, followed := &m.line.trail, m.follower.followed
+	if len(*t) > 0 && t.pass(in.Read, m.follower.obeyed(in), in.followTime()) {
 		m.line.delay = in.Read.Sub((*t)[0].at)
 	}
 	if o.Line == 0 && in.continuous().Product == 0 && !t.hasLine() {
@@ -100,9 +98,58 @@ func (m *Manager) noteCommand(now unit.Instant, in *Input, last, o *Order) {
 		return
 	}
 	if len(*t) == 0 {
-		t.add(command{at: in.Read, draw: in.Draw - m.offset, event: m.followed(last.Draw) - last.Baseline})
+		t.add(command{at: in.Read, draw: m.follower.obeyed(in), event: followed(last.Draw) - last.Baseline})
 	}
-	t.add(command{now, m.followed(o.Draw), o.Line, m.followed(o.Draw) - o.Baseline})
+	m.keepApart(in, limits, o)
+	t.add(m.command(now, o))
+}
+
+func (m *Manager) command(now unit.Instant, o *Order) command {
+	draw := m.follower.followed(o.Draw)
+	return command{now, draw, o.Line, draw - o.Baseline}
+}
+
+// keepApart has an order give way by up to a hundredth of the rating, so that no reading of it can pass for one of an earlier command
+// (promise 10). If there is no room to clear a meter's noise, any difference is better than none.
+func (m *Manager) keepApart(in *Input, limits Bounds, o *Order) {
+	for _, apart := range [...]unit.Watts{in.step(), 1} {
+		try := *o
+		for range 2 * in.step() {
+			if !m.line.trail.confuses(m.command(0, &try), apart) {
+				*o = try
+				return
+			}
+			if m.follower.followed(try.Draw) != try.Draw || !try.giveWay(limits) {
+				break
+			}
+		}
+	}
+}
+
+// confuses reports whether a reading of a new command could pass for one of an earlier command that is split otherwise. That is so
+// if the line has moved by about as much as the response, the other way. The more is at stake, the further apart they must be, up to most.
+func (t trail) confuses(c command, most unit.Watts) bool {
+	return slices.ContainsFunc(t, func(old command) bool {
+		stake := min(abs(c.line-old.line), abs(c.event-old.event))
+		return abs(c.draw-old.draw) < min((stake+7)/8, most)
+	})
+}
+
+// giveWay takes a watt off the line, or with none off the response. It reports whether it could.
+func (o *Order) giveWay(limits Bounds) bool {
+	for _, side := range sides {
+		if less := towards(side, -1); towards(side, o.Line) > 0 && limits.cut(o.Draw+less) == o.Draw+less {
+			o.Line, o.Baseline, o.Draw = o.Line+less, o.Baseline+less, o.Draw+less
+			return true
+		}
+	}
+	for _, side := range sides {
+		if less := towards(side, -1); o.Gives[side] > 1 && limits.cut(o.Draw+less) == o.Draw+less {
+			o.Gives[side], o.Draw = o.Gives[side]-1, o.Draw+less
+			return true
+		}
+	}
+	return false
 }
 
 // lineDrawn returns how much of a reading is the line's, as an event's report counts it, and as the line's own log does.
@@ -113,8 +160,10 @@ func (m *Manager) lineDrawn(in *Input) (beside, logged unit.Watts) {
 	if len(m.line.trail) == 0 || in.continuous().Watts == 0 && !m.line.trail.hasLine() {
 		return 0, 0
 	}
-	c := m.line.trail.place(in.Read, in.Draw-m.offset, m.line.delay)
-	missed, moved := in.Draw-m.offset-c.draw, abs(c.line-m.line.inOffset)
+	c := m.line.trail.place(in.Read, m.follower.obeyed(in), m.line.delay)
+	resting := c.draw - c.line - c.event
+	offset := m.offset(resting)
+	missed, moved := in.Draw-offset-c.draw, abs(c.line-m.follower.last.line)
 	whole := max(moved+abs(c.event), 1)
-	return c.line + missed*moved/whole, c.line + missed - missed*abs(c.event)/whole + m.offset - m.line.offset
+	return c.line + missed*moved/whole, c.line + missed - missed*abs(c.event)/whole + offset - m.follower.offset(m.line.idle, resting, 0)
 }

@@ -43,6 +43,8 @@ type riseWatch struct {
 	// From since on, every command has been for a draw of target or less.
 	since  time.Time
 	target unit.Watts
+	// from is the draw then. That of a shared battery may be above its baseline, which the line has just lowered.
+	from unit.Watts
 	// short is the first reading after the time was up.
 	short  *shortfall
 	judged bool
@@ -58,14 +60,14 @@ func (w *riseWatch) judge(o observation, baseline, smallest unit.Watts, starts, 
 	case w.judged, o.refusal != nil:
 		return false
 	case w.since.IsZero():
-		w.since, w.target = o.arrived, o.sent.draw
+		w.since, w.target, w.from = o.arrived, o.sent.draw, o.Draw
 	}
 	w.target = max(w.target, o.sent.draw)
 	switch gave := baseline - o.Draw; {
 	case w.short != nil:
 	case gave >= (baseline - w.target).Percent(90):
 		w.judged = true
-	case o.began.Sub(w.since) > full, o.began.Sub(w.since) > starts && gave < (baseline-w.target).Percent(startedPercent):
+	case o.began.Sub(w.since) > full, o.began.Sub(w.since) > starts && max(gave, w.from-o.Draw) < (baseline-w.target).Percent(startedPercent):
 		w.short = &shortfall{Gave: gave, Draw: o.Draw}
 	}
 	// Until the equipment shows our command, the owner may have cancelled it.
@@ -81,7 +83,7 @@ func (a *agent) judgeRise(now unit.Instant, o observation) {
 		baseline, smallest = a.car.baseline, 0
 	}
 	if a.order.Following && !a.rise.judged {
-		a.rise = riseWatch{since: o.began, target: o.sent.draw} // its time counts from when it has reached its baseline
+		a.rise = riseWatch{since: o.began, target: o.sent.draw, from: o.Draw} // its time counts from when it has reached its baseline
 	}
 	if starts, full := a.deadlines(a.filterTime(now)); a.rise.judge(o, baseline, smallest, starts, full) {
 		a.car.untried = false
