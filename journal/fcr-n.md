@@ -273,7 +273,7 @@ The scenario has only 20 of `busy`'s regions and four of its dips. With all 100,
 ## One record in two million
 
 One event's record in three runs of `busy-fcr-n` had 7,414 J of a true 8,047, where the checker allows 349. The runs had 1.8 million records. It was in the first dip, and its history was not kept.
-So we drew dips for one simulated battery, with a stand-in for its device (`TestNearlyEveryDrawnResponseIsCreditedRightlyBesideALine`). Its share changes every 3 s and its home's load every 10 s, which is far harsher than a fleet. That found two faults.
+So we drew dips for one simulated battery, with a stand-in for its device (`TestEveryDrawnResponseIsCreditedRightlyBesideALine`). Its share changes every 3 s and its home's load every 10 s, which is far harsher than a fleet. That found two faults.
 
 - **The trail began with the first share.** So it lacked any command that was on its way just then, and the response's power was taken for the line's until the battery had caught up. The trail is now kept whenever a battery may serve a continuous product.
 - **Of two commands with the same draw, the earlier was taken for 3 s,** even if the battery had skipped it. That happens when the line falls by just what the response rises. Now the later is taken once it is as old as the battery's last delay. We first learnt that delay from the doubtful reading too, which made it too long.
@@ -285,6 +285,6 @@ So we drew dips for one simulated battery, with a stand-in for its device (`Test
 | and with the delay | 27, by up to 164 J |
 
 Either could lose 633 J. The first fits best: homes were still getting their first shares in that dip, and 1,200 W for half a second is about that much. **That is an inference,** since the record cannot be played again.
-The remaining 27 were not traced one by one. Their seeds mostly failed before by the second fault, which no reading can wholly decide. With a noisy meter, commands of nearly the same draw are as hard to tell apart, and the test has no noise.
+The remaining 27 were [mended later](bugs/K3002-two-commands-of-the-same-draw.md). With a noisy meter, commands of nearly the same draw are as hard to tell apart, and the test has no noise.
 
 It does not explain [the real week's two small failures](#the-real-week). Both were too much credit, and the test found that even with no continuous product, once in 30,000 dips: 4,126 J for 3,930. We did not trace it.

@@ -69,8 +69,8 @@ func playDip(h Home, seed uint64) (credited, gave, allowed float64) {
 }
 
 // One battery's share, wish, lag and dip are drawn. Its response must be credited as it was truly given, give or take what the checker
-// allows (promise 10). That cannot always be, since no reading tells apart two commands of the same draw: see journal/fcr-n.md.
-func TestNearlyEveryDrawnResponseIsCreditedRightlyBesideALine(t *testing.T) {
+// allows (promise 10).
+func TestEveryDrawnResponseIsCreditedRightlyBesideALine(t *testing.T) {
 	const dips = 10_000
 	h := NewMeasured(scenario.Fleet{Mix: scenario.Mix{Battery: 1}, Start: "13:00", Managed: &scenario.Managed{SelfConsumption: 1}}, 1, 1, 0)
 	b := h.cells()
@@ -83,7 +83,7 @@ func TestNearlyEveryDrawnResponseIsCreditedRightlyBesideALine(t *testing.T) {
 			wrong = append(wrong, fmt.Sprintf("seed %d: %.0f J of %.0f", seed, credited, gave))
 		}
 	}
-	if len(wrong) > dips/1000 || all < 1000*dips {
+	if len(wrong) > 0 || all < 1000*dips {
 		t.Errorf("they gave %.0f J, and these were credited wrongly: %q", all, wrong)
 	}
 }
