@@ -22,3 +22,7 @@ When cars ceased to serve `droop`, they were taken out of the staircases' mix. `
 |---|---|---|---|
 | V3009 | crowded 1, harsh 11 and 12, slow 18 | 0.4 to 22.7 kW of 140, for most of the run | The homes offer 111 to 128 kW, and every watt is armed. The simulated operator oversells |
 | V3011 | emptying 4, site 3 | up to 16.2 kW for 8 s at a time, and 6.3 kW for the first 26 s | In the first, homes offer 71 kW of 90 after a long dip, and others then come and go while loads are off. Its mark ends when those are back. The second is not traced. Nothing was tried |
+
+The small regions have their old mix again too. Of twenty seeds, 19 fails as V3009: its smallest region offers 18 kW of the 30 that are sold.
+
+Emptying 8820021 has since lost its mark, as it passes under orders 1 to 3. It is not mended, and still fails under order 5.

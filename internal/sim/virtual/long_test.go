@@ -96,7 +96,14 @@ network: {rtt: 120ms, rtt_p99: 900ms, loss: 0.01, duplicate: 0.005}
 frequency: {points: [[0s, 50], [60s, 49.9], [90s, 49.787], [100s, 49.83], [120s, 49.79], [150s, 49.95]]}
 `, seed, terms))), crash)
 	o.demandTimelyRecovery(t)
-	o.demand(t, o.Counts, "a region's deliverable power fell under 97%%, less one device: %+v", o.Regions)
+	named := false
+	for _, r := range o.Regions {
+		if lacks := 0.97 - r.DeviceRating - r.DeliverableMin; lacks > 0 && !o.Counts {
+			named = true
+			o.lapsed(t, lapse{kind: short, region: r.Name, size: lacks * r.MW * 1e6}, "%s could deliver only %v of its share", r.Name, r.DeliverableMin)
+		}
+	}
+	o.demand(t, o.Counts || named, "a region's deliverable power fell under 97%%, less one device: %+v", o.Regions)
 }
 
 // largeFleet is enough devices to put dozens in each restore slot of a shard.

@@ -53,7 +53,6 @@ var markedSchedules = map[string]mark{
 	"TestBlockSchedules/6200026":    {bug: "V3007", regions: []string{"north"}, from: 55.3, to: 56, most: 26_000},
 	"TestEmptyingSchedules/5300015": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 98, to: 98, most: 16_000},
 	"TestEmptyingSchedules/6200035": {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
-	"TestEmptyingSchedules/8820021": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 99, to: 99, most: 16_000},
 	"TestGrowthSchedules/6200035":   {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/6200025":    {bug: "V3009", regions: []string{"north"}, from: 106, to: 142, most: 2500},
@@ -61,12 +60,13 @@ var markedSchedules = map[string]mark{
 	"TestSiteSchedules/6200003":     {bug: "V1190", regions: []string{"south", "west"}, from: 124, to: 127.5, most: 3000},
 	"TestSiteSchedules/9100001":     {bug: "V1190", regions: []string{"south"}, from: 114.6, to: 120, most: 10_000},
 
-	"TestStaircasesBesideCars/crowded/1":  {bug: "V3009", regions: []string{"north"}, from: 0, to: 50, most: 500},
-	"TestStaircasesBesideCars/harsh/11":   {bug: "V3009", regions: []string{"north"}, from: 0, to: 150, most: 18_500},
-	"TestStaircasesBesideCars/harsh/12":   {bug: "V3009", regions: []string{"north"}, from: 118, to: 164, most: 3000},
-	"TestStaircasesBesideCars/slow/18":    {bug: "V3009", regions: []string{"north"}, from: 0, to: 168, most: 23_000},
-	"TestStaircasesBesideCars/emptying/4": {bug: "V3011", regions: []string{"north"}, from: 46, to: 101, most: 20_000},
-	"TestStaircasesBesideCars/site/3":     {bug: "V3011", regions: []string{"west"}, from: 0, to: 28, most: 6500},
+	"TestSmallRegionsStayWholeUnderDroopBesideCars/19": {bug: "V3009", regions: []string{"islands"}, from: 0, to: 241, most: 4000},
+	"TestStaircasesBesideCars/crowded/1":               {bug: "V3009", regions: []string{"north"}, from: 0, to: 50, most: 500},
+	"TestStaircasesBesideCars/harsh/11":                {bug: "V3009", regions: []string{"north"}, from: 0, to: 150, most: 18_500},
+	"TestStaircasesBesideCars/harsh/12":                {bug: "V3009", regions: []string{"north"}, from: 118, to: 164, most: 3000},
+	"TestStaircasesBesideCars/slow/18":                 {bug: "V3009", regions: []string{"north"}, from: 0, to: 168, most: 23_000},
+	"TestStaircasesBesideCars/emptying/4":              {bug: "V3011", regions: []string{"north"}, from: 46, to: 101, most: 20_000},
+	"TestStaircasesBesideCars/site/3":                  {bug: "V3011", regions: []string{"west"}, from: 0, to: 28, most: 6500},
 }
 
 type placedMark struct {
