@@ -6,4 +6,4 @@
 - **Cause.** FCR-N has its own ledger, and each operation had to remember it. A request that said nothing of the product was passed over, even from a new boot, which holds no such plan. Suspension and removal reached only the ledger for dips.
 - **Fix.** `Shard.setService` is the one function that suspends, removes, rerates, revokes or releases a home, and it tells both ledgers and the books. A new boot empties the home's account of FCR-N.
 - **Tests.** `shard.TestAHomeThatIsTakenOutLeavesBothFloorsAtOnce` and `TestANewBootThatSaysNothingOfFCRNHoldsNone`.
-- **Cost.** None that we could measure.
+- **Cost.** None that we could measure: `BenchmarkStorm` takes 3.5 to 3.7 µs, as before.

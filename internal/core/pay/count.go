@@ -139,9 +139,12 @@ func (m *market) count(s *stretch, slice settlement.Span, held []int64) {
 
 // attribute divides the cover that each region has given among the sales that were made good meanwhile.
 func (m *market) attribute(s *stretch) {
-	madeGood := make([]int64, len(m.sellers))
+	var short []int
+	var madeGood []int64
 	for i := range m.sellers {
-		madeGood[i], m.sellers[i].madeGood = m.sellers[i].madeGood, 0
+		if r := &m.sellers[i]; r.madeGood > 0 {
+			short, madeGood, r.madeGood = append(short, r.region), append(madeGood, r.madeGood), 0
+		}
 	}
 	for i := range m.sellers {
 		r := &m.sellers[i]
@@ -155,7 +158,7 @@ func (m *market) attribute(s *stretch) {
 			s.covered[r.region] = make([]int64, len(s.held))
 		}
 		for other, part := range apportion(r.gave, madeGood) {
-			s.covered[r.region][m.sellers[other].region] += part
+			s.covered[r.region][short[other]] += part
 		}
 		r.gave = 0
 	}
