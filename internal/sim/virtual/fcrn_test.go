@@ -100,6 +100,15 @@ func TestFCRNOutlastsARestore(t *testing.T) {
 // two and a half are sold. About half of the 200 homes pass the probe, and each of those sells 1.8 kW of both products.
 // The stores are those of the model from which that figure comes. One of 6.4 kWh could hold no more than 1.85 kW of each.
 func TestFCRNIsFollowedThroughAMeasuredWeek(t *testing.T) {
+	playMeasuredWeek(t, ", kwh: [5, 15]", 0.0018)
+}
+
+// The measured homes' own stores sell 1.6 kW of each, since 1.8 kW is more than may be booked.
+func TestFCRNIsFollowedThroughAMeasuredWeekBySmallStores(t *testing.T) {
+	playMeasuredWeek(t, "", 0.0016)
+}
+
+func playMeasuredWeek(t *testing.T, stores string, mwEach float64) {
 	depth.SkipUnlessAudit(t)
 	millihertz, prices := recordedColumn(t, "nordic-2025-03-03-week.csv", 0), recordedColumn(t, "se3-2025-03-03-prices.csv", 1)
 	const piece = 4
@@ -112,11 +121,11 @@ seed: %[1]d
 duration: 4h
 contract: {product: nordic-fcr-d-up, lease: 120s, cover_percent: 0}
 regions: [{name: north, devices: 200, mw: 0}]
-fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true, kwh: [5, 15]}}
+fleet: {homes: measured, start: "%02d:00", mix: {battery: 1, water_heater: 0, ev_charger: 0}, managed: {spot: 0.5, self_consumption: 0.5, continuous: true%[3]s}}
 amendments: [{at: 90m, for: 3h, mw: {north: 0.19}}]
-continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.19}}]}`, hour, hour%24))
+continuous: {product: nordic-fcr-n, sales: [{at: 90m, for: 146m, mw: {north: 0.19}}]}`, hour, hour%24, stores))
 			s.Fleet.Managed.Prices, s.Frequency.Points = prices[hour/24*24:][:24], recordedPoints(millihertz[hour*3600:][:piece*3600])
-			sold := 0.0018 * float64(host.ManagedAmong(s, 200))
+			sold := mwEach * float64(host.ManagedAmong(s, 200))
 			s.Amendments[0].MW["north"], s.Continuous.Sales[0].MW["north"] = sold, sold
 			o := play(t, s, crash)
 			t.Logf("%.4f MW of each was sold, and FCR-D could deliver %.1f%% at the least, in %d events", sold, 100*o.Regions[0].DeliverableMin, o.Events)
