@@ -34,14 +34,14 @@ func TestBelowHasJustTheTimesInWhichLessIsSold(t *testing.T) {
 	}
 }
 
-func TestAContinuousSaleThatIsGivenAgainKeepsItsPriceUnlessItChanges(t *testing.T) {
+func TestAContinuousSaleThatIsGivenAgainKeepsItsPrice(t *testing.T) {
 	sale := func(from, to unit.UTC, share unit.Watts, price Price) ContinuousSale {
 		return ContinuousSale{Period{from, to}, "a", plan.FCRN, share, price}
 	}
 	old := ContinuousSales{sale(10, 20, 5, "1 EUR"), sale(20, 30, 6, "2 EUR")}
 	for given, want := range map[ContinuousSale]ContinuousSales{
 		sale(10, 20, 5, ""):      old,
-		sale(5, 25, 5, ""):       {sale(5, 10, 5, ""), old[0], sale(20, 25, 5, ""), sale(25, 30, 6, "2 EUR")},
+		sale(5, 25, 5, ""):       {sale(5, 10, 5, ""), old[0], sale(20, 25, 5, "2 EUR"), sale(25, 30, 6, "2 EUR")},
 		sale(10, 20, 5, NoPrice): {sale(10, 20, 5, ""), old[1]},
 		sale(10, 15, 5, "3 EUR"): {sale(10, 15, 5, "3 EUR"), sale(15, 20, 5, "1 EUR"), old[1]},
 		sale(15, 40, 0, ""):      {sale(10, 15, 5, "1 EUR")},

@@ -164,7 +164,8 @@ func TestAPriceStaysWithItsSaleAndABadOneIsRefused(t *testing.T) {
 			{[]api.Result{won(300, "2.50 EUR"), won(100, "9 SEK"), won(200, "2.5 EUR")}, "0.0001 MW at 9 SEK + 0.0005 MW at 2.5 EUR"},
 			{[]api.Result{won(600, "")}, "0.0001 MW at 9 SEK + 0.0005 MW at 2.5 EUR"},
 			{[]api.Result{won(600, "3 EUR")}, "3 EUR"},
-			{[]api.Result{won(700, "")}, ""},
+			{[]api.Result{won(700, "")}, "3 EUR"},
+			{[]api.Result{won(700, contract.NoPrice)}, ""},
 		} {
 			shown := must(w.Book(w.ctx, step.results)).Contract
 			if again := must(w.SetContract(w.ctx, shown)).Contract; shown.Blocks[0].Prices["coast"] != step.want || again.Blocks[0].Prices["coast"] != step.want {
