@@ -65,6 +65,24 @@ func TestOverwritingWithAShownContractUndoesEveryLaterChange(t *testing.T) {
 	}
 }
 
+// O3203. A shown file has no line for a cut, a group or a price that there is not.
+func TestOverwritingWithAShownContractUndoesALaterCutGroupAndPrice(t *testing.T) {
+	o := newOperator(t)
+	o.writes("ours.yaml", "prices: {north: 5 EUR}\nblocks: [{from: 2090-01-01T10:00:00Z, to: 2090-01-01T11:00:00Z, shares_mw: {north: 0.001}, prices: {north: none}}]")
+	o.types("contract set ours.yaml --oversell", command.ExitOK)
+	ours := o.types("contract show", command.ExitOK, "north: none")
+	o.writes("ours.yaml", ours)
+	o.writes("theirs.yaml", "cut_percent: 100\ngroups: {north: X}\nprices: {coast: 9 EUR}")
+	o.types("contract set theirs.yaml", command.ExitOK)
+	o.writes("part.yaml", "fallback_percent: 5")
+	o.types("contract set part.yaml --overwrite", command.ExitOK)
+	o.types("contract show", command.ExitOK, "cut_percent: 100", "north: X", "coast: 9 EUR")
+	o.types("contract set ours.yaml --overwrite --oversell", command.ExitOK)
+	if got := o.types("contract show", command.ExitOK); !strings.HasSuffix(got, ours) { // a comment may say that it is rolling out
+		t.Errorf("got\n%s\nwant\n%s", got, ours)
+	}
+}
+
 func TestAFileVouchesForTheContractOnlyIfItGivesAllThatIsSold(t *testing.T) {
 	c := api.Contract{Shares: map[string]unit.Watts{"north": 7, "coast": 3}, Products: map[string]contract.Product{"coast": contract.Droop}}
 	whole := []string{"product: static", "lease: 1m", "sustain: 15m", "shares_mw: {north: 1, coast: 0}", "products: {coast: droop}"}
