@@ -21,7 +21,7 @@ type Result struct {
 	Region  string            `json:"region" maxLength:"200"`
 	Product *contract.Product `json:"product,omitempty" doc:"Unless given, the one that the region has then."`
 	Share   unit.Watts        `json:"share_w" minimum:"0" doc:"Zero changes nothing where the region has another product, booked or standing."`
-	Price   contract.Price    `json:"price,omitempty" maxLength:"2000" doc:"For a megawatt in an hour, as in 12.5 EUR. Results of one region, product and time add up if each has a price."`
+	Price   contract.Price    `json:"price,omitempty" maxLength:"2000" doc:"For a megawatt in an hour, as in 12.5 EUR. Results of one region, product and time add up if each has a price. If it is left out, the time keeps its price."`
 }
 
 // An Arming stands regions down, or arms them again.

@@ -15,7 +15,7 @@ type ContinuousBooking struct {
 
 // A ContinuousDeclaration says what some regions sold of a continuous product, in past times that the books have wrong.
 type ContinuousDeclaration struct {
-	Sales  []ContinuousSale `json:"sales" minItems:"1" maxItems:"1000" doc:"Each counts as far as it is past, and the later of two counts. One without a price keeps that of the same sale in the books."`
+	Sales  []ContinuousSale `json:"sales" minItems:"1" maxItems:"1000" doc:"Each counts as far as it is past, and the later of two counts. One without a price keeps the one in the books."`
 	Reason string           `json:"reason" minLength:"1" maxLength:"200" doc:"For the audit log."`
 }
 

@@ -18,7 +18,7 @@ A model that tried the product as a new aggregator found three things.
 | **One row, whose price is a short text that lists the lots** | Chosen. A price then cannot change what is owed or scored. The same text is in the API, the contract's file, the audit log and the ledger, and is never a float. It adds about 10 bytes to a row, and 20 for each further lot |
 
 Prices have six decimals, where the ledger had room for two, so that a block's price can be divided by its hours. The cut is in the rows too, so changing it alters no past day.
-A block never takes the standing price: `unpriced` is true, and a guess might not be.
+At first a block never took the standing price, and lost its own with any change of size. That stopped revenue unseen, so now [a price outlasts a change that does not name it](bugs/B3304-a-change-dropped-what-it-did-not-name.md).
 
 Results without prices still do not add up, since two of those are likelier to be one file pasted twice. For the same reason the command refuses a row that repeats another in every cell.
 

@@ -38,10 +38,15 @@ func (s Schedule) WithResults(results []Result) (Schedule, error) {
 			if err == nil {
 				err = piece.take(r, s.Standing)
 			}
+			if r.Share == 0 {
+				r.Price = "" // that of a lost bid is no sale's
+			}
+			if err == nil { // take lets another product in only once the sale has been withdrawn
+				err = piece.price(r.Region, r.Price, before, true, s.Standing)
+			}
 			if err != nil {
 				return false, err
 			}
-			piece.price(r.Region, r.Price, before.SaleOf(r.Region, s.Standing), s.Standing)
 			won[r.Region], touched = r, true
 		}
 		return touched, nil

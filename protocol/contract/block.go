@@ -23,7 +23,7 @@ type Block struct {
 	// Products and Shares replace the standing ones of the regions that they name.
 	Products map[string]Product `json:",omitempty"`
 	Shares   map[string]unit.Watts
-	// Prices are those of its Shares. A standing price is never taken for one of those.
+	// Prices are those of its Shares. One that was kept from the standing sale does not follow that any longer.
 	Prices map[string]Price `json:",omitempty"`
 	// Lost are the products whose auctions a region has lost. Without a share here, it sells nothing while it has one of them.
 	Lost map[string][]Product `json:",omitempty"`
@@ -77,8 +77,12 @@ func (b Block) Regions() []string {
 
 // SameIn reports whether two blocks say the same of a region, whatever their times.
 func (b Block) SameIn(region string, other Block) bool {
-	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region) && slices.Equal(b.Lost[region], other.Lost[region]) &&
-		b.Prices[region] == other.Prices[region]
+	return b.AsksTheSameOf(region, other) && b.Prices[region] == other.Prices[region]
+}
+
+// AsksTheSameOf is [Block.SameIn], whatever the prices.
+func (b Block) AsksTheSameOf(region string, other Block) bool {
+	return sameEntry(b.Shares, other.Shares, region) && sameEntry(b.Products, other.Products, region) && slices.Equal(b.Lost[region], other.Lost[region])
 }
 
 func sameEntry[V comparable](a, b map[string]V, key string) bool {
@@ -113,6 +117,14 @@ func (b Block) SaleOf(region string, standing Contract) Sale {
 	return sale
 }
 
+// priceOf returns what a region earns in the block.
+func (b Block) priceOf(region string, standing Contract) Price {
+	if _, own := b.Shares[region]; own || b.SaleOf(region, standing) != standing.SaleOf(region) {
+		return b.Prices[region]
+	}
+	return standing.Prices[region]
+}
+
 // SharesUnder returns the shares that take the place of standing ones: the block's own, and 0 where an auction was lost.
 func (b Block) SharesUnder(standing Contract) map[string]unit.Watts {
 	if len(b.Lost) == 0 {
@@ -134,10 +146,7 @@ func (b Block) over(standing Contract) Contract {
 	maps.Copy(due.Shares, b.SharesUnder(standing))
 	if len(standing.Prices)+len(b.Prices) > 0 {
 		due.Prices = maps.Clone(standing.Prices)
-		maps.DeleteFunc(due.Prices, func(region string, _ Price) bool {
-			_, own := b.Shares[region]
-			return own || b.SaleOf(region, standing) != standing.SaleOf(region)
-		})
+		maps.DeleteFunc(due.Prices, func(region string, _ Price) bool { return b.priceOf(region, standing) == "" })
 		due.Prices = WithPrices(due.Prices, b.Prices)
 	}
 	for region, product := range b.Products {

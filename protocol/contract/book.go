@@ -83,14 +83,18 @@ func (b *Block) sell(region string, share unit.Watts, standing Contract) {
 	}
 }
 
-// price gives a region's sale a price. If none is given, the one that it had stays only if the sale is as it was.
-func (b *Block) price(region string, given Price, was Sale, standing Contract) {
-	switch {
-	case given == NoPrice, given == "" && b.SaleOf(region, standing) != was:
-		delete(b.Prices, region)
-	case given != "":
-		b.Prices[region] = given
+// price gives a region's sale a price, or else [Price.Kept] of the one that it had before. That ends only with its own
+// sale: one that is withdrawn, or a standing one whose time is sold as another product.
+func (b *Block) price(region string, given Price, before Block, withdrawn bool, standing Contract) (err error) {
+	was, sale := before.SaleOf(region, standing), b.SaleOf(region, standing)
+	ended := was.Product != sale.Product && (withdrawn || before.Shares[region] == 0)
+	if given == "" && !ended && b.Shares[region] > 0 {
+		if given, err = before.priceOf(region, standing).Kept(was, sale); err != nil {
+			return fmt.Errorf("%s from %v: %w, as prearm contract set can", region, b.From, err)
+		}
 	}
+	b.Prices[region] = given
+	return nil
 }
 
 // lose notes that a region sells none of a product, and withdraws any sale of it. If
@@ -135,7 +139,10 @@ func (s Schedule) book(blocks []Block) (Schedule, error) {
 		}
 		for _, region := range block.Regions() {
 			piece.PieceOf[region] = block.BookedFor(region)
-			piece.price(region, block.Prices[region], before.SaleOf(region, s.Standing), s.Standing)
+			withdrawn := slices.Contains(block.Lost[region], before.SaleOf(region, s.Standing).Product)
+			if err := piece.price(region, block.Prices[region], before, withdrawn, s.Standing); err != nil {
+				return false, err
+			}
 		}
 		return touched, nil
 	})

@@ -163,7 +163,11 @@ func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked Continuou
 			if won, err = (Result{Region: r.Region, Share: r.Share, Price: r.Price}).plus(won, Product{}, edges[i-1]); err != nil {
 				return nil, fmt.Errorf("%s has two results for %v from %v: add them up, keep one, or give each its price", r.Region, r.Product, edges[i-1])
 			}
-			sale = ContinuousSale{Region: r.Region, Product: r.Product, Share: won.Share, Price: won.Price}.over(was)
+			sale = ContinuousSale{Region: r.Region, Product: r.Product, Share: won.Share, Price: won.Price}
+		}
+		sale, err := sale.over(was)
+		if err != nil {
+			return nil, fmt.Errorf("%s from %v: %w", sale.Region, edges[i-1], err)
 		}
 		if sale.Price != was.Price {
 			if _, err := sale.Price.Lots(sale.Share); err != nil {
@@ -178,12 +182,12 @@ func (ss ContinuousSales) bookRegion(results []ContinuousSale) (booked Continuou
 	return booked, nil
 }
 
-// over returns a sale that takes the place of another. As in a block, one that gives no price keeps the other's, if it is as that was.
-func (s ContinuousSale) over(was ContinuousSale) ContinuousSale {
-	if s.Price == "" && s.Product == was.Product && s.Share == was.Share {
-		s.Price = was.Price
+// over returns a sale that takes the place of another. If it gives no price, it has [Price.Kept] of the other's.
+func (s ContinuousSale) over(was ContinuousSale) (_ ContinuousSale, err error) {
+	if s.Price == "" && s.Product == was.Product {
+		s.Price, err = was.Price.Kept(Sale{Share: was.Share}, Sale{Share: s.Share})
 	}
-	return s
+	return s, err
 }
 
 // With returns one region's sales, with another in the place of those of its time, even if that is past.
@@ -191,7 +195,7 @@ func (ss ContinuousSales) With(s ContinuousSale) ContinuousSales {
 	with, rest := ss.Cut(s.From)
 	under, after := rest.Cut(s.To)
 	lay := func(p Period, was ContinuousSale) {
-		if piece := s.over(was); p.From < p.To {
+		if piece, _ := s.over(was); p.From < p.To {
 			piece.Period = p
 			with = with.joined(piece)
 		}

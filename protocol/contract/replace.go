@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +19,14 @@ func (s Schedule) Replace(blocks []Block) (Schedule, error) {
 				"give each later piece too, with or without the sale, as prearm contract show lists them", i+1, rest.From, rest.To)
 		}
 	}
-	return s.Displaced(blocks).book(s.recognised(blocks))
+	whole := s.recognised(blocks)
+	for i, block := range whole { // each says all, so a sale that it gives no price has none
+		whole[i].Prices = make(map[string]Price)
+		for region := range block.Shares {
+			whole[i].Prices[region] = cmp.Or(block.Prices[region], NoPrice)
+		}
+	}
+	return s.Displaced(blocks).book(whole)
 }
 
 // Displaced returns the schedule without the blocks that start with given ones, and

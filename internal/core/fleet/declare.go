@@ -70,6 +70,10 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 	if d.To = min(d.To, s.trueTime()); d.To <= d.From {
 		return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract set for the rest", d.From)
 	}
+	replaced, err := s.replacedBy(d.stretch())
+	if err != nil {
+		return "", refuse(Invalid, "nothing was declared: %v", err)
+	}
 	if !s.Sales.Ledger.Declare(d.stretch(), x.To) {
 		return "", refuse(Conflict, "there are already %d declarations: give a period that takes the place of some", sales.MaxDeclared)
 	}
@@ -81,7 +85,27 @@ func (s *State) declare(x *Declare) (string, *Refusal) {
 	if d.Cut != nil {
 		action += describeCut(*d.Cut)
 	}
-	return action + describePrices(d.Prices) + byRegion("; shares: ", d.Shares, inMegawatts) + byRegion("; cover: ", d.Covers, func(percent int) string { return fmt.Sprint(percent, "%") }), nil
+	return action + describePrices(d.Prices) + byRegion("; shares: ", d.Shares, inMegawatts) + byRegion("; cover: ", d.Covers, func(percent int) string { return fmt.Sprint(percent, "%") }) + replaced, nil
+}
+
+// maxReplacedShown bounds a declaration's line in the audit log. The earlier lines have each sale that it replaces.
+const maxReplacedShown = 20
+
+// replacedBy lists the sales that a declaration changes, as they were, unless it would drop something that it does not name.
+func (s *State) replacedBy(d sales.Stretch) (text string, _ error) {
+	count := 0
+	for change := range s.sold().Redeclared(d) {
+		if err := change.Loss(d); err != nil {
+			return "", err
+		}
+		if count++; count <= maxReplacedShown {
+			text += "; until now, " + change.Replaced()
+		}
+	}
+	if count > maxReplacedShown {
+		text += fmt.Sprintf("; and %d more changed", count-maxReplacedShown)
+	}
+	return text, nil
 }
 
 // trueTime returns the command's time, as the meter dates it.
@@ -89,7 +113,7 @@ func (s *State) trueTime() unit.UTC {
 	return s.Sales.Timeline.Map(s.Meter.Evidence()).Locate(s.moment()).Best
 }
 
-// refuseRegions refuses a declaration that names regions, and is not a whole sale. A region that has since retired may be left out.
+// refuseRegions refuses a declaration that names regions, and is not a whole sale. A region that has since retired may be left out, and keeps its own.
 func (c *Config) refuseRegions(d Declaration) *Refusal {
 	for _, region := range slices.Sorted(maps.Keys(d.Covers)) {
 		if _, named := d.Shares[region]; !named || d.Covers[region] < 0 || d.Covers[region] > contract.MaxCover {

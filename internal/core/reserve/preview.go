@@ -10,6 +10,7 @@ import (
 
 	"prearm/api"
 	"prearm/internal/core/health"
+	"prearm/internal/core/sales"
 	"prearm/protocol/contract"
 	"prearm/protocol/unit"
 )
@@ -18,6 +19,11 @@ import (
 func Preview(old, next contract.Schedule, now unit.UTC, c *api.Capacity, zone *time.Location) api.Preview {
 	margin := LeaseMargin(old.Standing.Lease, next.Standing.Lease)
 	p := api.Preview{Terms: changedTerms(old.Standing, next.Standing, c), Periods: periodsOf(Resales(old, next, now), margin, c)}
+	for change := range sales.Rebooked(old, next, now) {
+		if price := change.OfPrice(); price != "" {
+			p.Terms = append(p.Terms, fmt.Sprintf("From %s to %s, %s.", change.From.Time().In(zone).Format(minuteFormat), change.To.Time().In(zone).Format(minuteFormat), price))
+		}
+	}
 	asked := Raises(old, next, now)
 	p.Warnings = append(fillWarnings(p.Periods, zone), misfitWarnings(asked, now, c)...)
 	p.Warnings = append(p.Warnings, lateLoadWarnings(asked, c)...)

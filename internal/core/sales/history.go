@@ -174,7 +174,7 @@ func (h History) logged(p contract.Period, runs []run) Stretch {
 }
 
 // overruled returns a logged stretch as the last declaration of its time has it, if there is one. What that leaves out
-// is taken from the log, unless it is a price or a cut that was declared before. In a forgotten time no sustain time is,
+// stays as earlier ones have it, or else as the log does. A forgotten time's log gives no sale and no sustain time,
 // and the covers, groups and cut are those of the contract that ended the doubt.
 func (h History) overruled(logged Stretch) Stretch {
 	i := len(h.declared) - 1
@@ -191,8 +191,11 @@ func (h History) overruled(logged Stretch) Stretch {
 	s.Product, s.Sales = h.declared[i].Product, slices.Clone(h.declared[i].Sales)
 	for _, earlier := range slices.Backward(h.declared[:i]) {
 		if holding(s.From)(earlier.Period) {
-			s.takePay(earlier)
+			s.keep(earlier)
 		}
+	}
+	if logged.Source != Assumed {
+		s.keepRegions(logged)
 	}
 	for i := range s.Sales {
 		sale := &s.Sales[i]
@@ -200,8 +203,8 @@ func (h History) overruled(logged Stretch) Stretch {
 		if sale.Endurance, sale.Group = cmp.Or(sale.Endurance, sustain), taken.Group; sale.Cover == Unstated {
 			sale.Cover, sale.CoverAssumed = taken.Cover, taken.CoverAssumed || later
 		}
-		if was := logged.SaleOf(sale.Region); sale.lacksPriceOf(was) {
-			sale.Price, sale.PayAssumed = was.Price, logged.Source == Assumed
+		if sale.keepPrice(logged.SaleOf(sale.Region)) {
+			sale.PayAssumed = logged.Source == Assumed
 		}
 		if sale.Cut == Unstated {
 			sale.Cut, sale.PayAssumed = covers.SharingOf(sale.Region).Cut, sale.PayAssumed || later && sale.Price != ""
@@ -226,23 +229,45 @@ func (h History) coversOf(logged Stretch) Stretch {
 	return logged
 }
 
-// takePay gives a declaration's sales the prices and the cut that they lack, and that an earlier one has. It reports whether there were any.
-func (s Stretch) takePay(earlier Stretch) (took bool) {
+// keep gives a declaration the regions, prices, cuts and covers that it leaves out, and that an earlier one has. It reports whether there were any.
+func (s *Stretch) keep(earlier Stretch) (kept bool) {
 	for i := range s.Sales {
 		sale, own := &s.Sales[i], earlier.In(s.Sales[i].Region)
-		if len(own) > 0 && sale.lacksPriceOf(own[0]) {
-			sale.Price, took = own[0].Price, true
+		if len(own) == 0 {
+			continue
 		}
-		if len(own) > 0 && sale.Cut == Unstated && own[0].Cut != Unstated {
-			sale.Cut, took = own[0].Cut, true
+		kept = sale.keepPrice(own[0]) || kept
+		if sale.Cut == Unstated && own[0].Cut != Unstated {
+			sale.Cut, kept = own[0].Cut, true
+		}
+		if sale.Cover == Unstated && own[0].Cover != Unstated {
+			sale.Cover, kept = own[0].Cover, true
 		}
 	}
-	return took
+	return s.keepRegions(earlier) || kept
 }
 
-// lacksPriceOf reports whether a sale gives no price, and is the same as another that does.
-func (s *Sale) lacksPriceOf(other Sale) bool {
-	return s.Price == "" && other.Price != "" && other.Product == s.Product && other.Watts == s.Watts
+// keepRegions adds another's sales in the regions that a declaration leaves out. A total leaves out none.
+func (s *Stretch) keepRegions(other Stretch) (kept bool) {
+	named := *s
+	for _, sale := range other.Sales {
+		if named.ByRegion() && other.ByRegion() && len(named.In(sale.Region)) == 0 {
+			s.Sales, kept = append(slices.Clip(s.Sales), sale), true
+		}
+	}
+	if kept {
+		slices.SortFunc(s.Sales, func(a, b Sale) int { return a.compare(&b) })
+	}
+	return kept
+}
+
+// keepPrice gives a sale that has no price what it can keep of another's. It reports whether that is any.
+func (s *Sale) keepPrice(was Sale) bool {
+	if s.Price != "" {
+		return false
+	}
+	s.Price, _ = was.Price.Kept(was.sold(), s.sold()) // [Change.Loss] has refused a declaration that would lose one
+	return s.Price != ""
 }
 
 // Planned returns, from a time on, the sales under which plans may have been granted. Homes followed the log's even if others

@@ -189,10 +189,13 @@ func (l *Ledger) Adopt(schedule contract.Schedule, since checkin.Moment, now uni
 	}
 }
 
-// Declare adds a declaration, and drops those that it covers up to a time, unless they have a price or a cut that it lacks. It reports whether there was room.
+// Declare adds a declaration, and drops those that it covers up to a time, unless they say something that it leaves out. It reports whether there was room.
 func (l *Ledger) Declare(d Stretch, coversTo unit.UTC) bool {
 	kept := slices.DeleteFunc(slices.Clone(l.Declared), func(old Stretch) bool {
-		return d.From <= old.From && old.To <= coversTo && !(Stretch{Sales: slices.Clone(d.Sales)}).takePay(old)
+		if old.From < d.From || coversTo < old.To || old.ByRegion() && !d.ByRegion() && slices.ContainsFunc(old.Sales, Sale.priced) {
+			return false
+		}
+		return !(&Stretch{Sales: slices.Clone(d.Sales)}).keep(old)
 	})
 	if len(kept) < MaxDeclared {
 		l.Declared = append(kept, d)

@@ -25,6 +25,8 @@ const regionsOf = (contract) => Object.keys(contract.shares_w);
 // regionsIn names those to which a block gives a share, or another product than their standing one.
 const regionsIn = (contract, block) => regionsOf(contract).filter((name) =>
   Object.hasOwn(block.shares_w ?? {}, name) || !sameProduct(productIn(block, name) ?? productIn(contract, name), productIn(contract, name)));
+// priceIn words a sale's price. It speaks of a missing one only where the region otherwise earns.
+const priceIn = (contract, block, name) => block.prices?.[name] ? ` at ${block.prices[name]}` : contract.prices?.[name] ? ", with no price" : "";
 
 /** The market's midnight so many days after a time. @param {number} now @param {number} days */
 function midnight(now, days) {
@@ -70,7 +72,7 @@ export function contractPage({ watch, user, follow }) {
     const cancel = (block) => el("button", { "data-block": `${block.from} of ${contract.based_on}`, onclick: () => cancelBlock(status, block, watch.capacity.value) }, "Cancel…");
     const sales = (block) => regionsIn(contract, block).map((name) => {
       const watts = sharesIn(contract, block)[name];
-      return el("div", `${name}: ${exactScale([watts]).full(watts)} of ${productName(productIn(block, name) ?? productIn(contract, name))}`);
+      return el("div", `${name}: ${exactScale([watts]).full(watts)} of ${productName(productIn(block, name) ?? productIn(contract, name))}${watts ? priceIn(contract, block, name) : ""}`);
     });
     return table(["From", "<To", "<Regions", `Fleet, ${power.unit}`, ""], booked.map((block) =>
       [minute(block.from), minute(block.to), el("td.words.wrapped", regionsIn(contract, block).length ? sales(block) : "all, as they stand"), power.text(total(sharesIn(contract, block))), may ? cancel(block) : ""]));
