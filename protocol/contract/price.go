@@ -38,12 +38,17 @@ type Lot struct {
 var lotText = regexp.MustCompile(`^\s*(?:(\d{1,6})(?:\.(\d{1,6}))? MW at )?(\d{1,7})(?:\.(\d{1,6}))? ([A-Z]{3})\s*$`)
 
 // Lots returns the parts of a sale of so many watts, or none if it has no price.
-func (p Price) Lots(share unit.Watts) (lots []Lot, _ error) {
-	if p == "" || p == NoPrice {
-		return nil, nil
-	}
+func (p Price) Lots(share unit.Watts) ([]Lot, error) {
 	if strings.Count(string(p), "+") >= MaxLots {
 		return nil, fmt.Errorf("a sale can have at most %d prices", MaxLots)
+	}
+	return p.BookedLots(share)
+}
+
+// BookedLots is Lots for a price that is in the books, which counts however many it has.
+func (p Price) BookedLots(share unit.Watts) (lots []Lot, _ error) {
+	if p == "" || p == NoPrice {
+		return nil, nil
 	}
 	var sum unit.Watts
 	for text := range strings.SplitSeq(string(p), "+") {

@@ -76,6 +76,17 @@ func TestAContinuousProductEarnsForWhatWasArmedInEachQuarterHour(t *testing.T) {
 	}
 }
 
+func TestASaleThatWasBookedWithTooManyPricesStillEarnsThem(t *testing.T) {
+	lots := make([]contract.Lot, contract.MaxLots+1)
+	for i := range lots {
+		lots[i] = contract.Lot{Share: 1000, Millionths: int64(i + 1), Currency: "EUR"}
+	}
+	earned := make(purse)
+	if make(till).ring(earned, sales.Sale{Duty: sales.Duty{Watts: 33_000}, Price: contract.PriceOf(lots...)}, 33_000); earned["EUR"].wattMillis != 33_000 {
+		t.Errorf("it earns %+v", earned)
+	}
+}
+
 func TestACutCountsForAContinuousProductFromWhenItIsSet(t *testing.T) {
 	at := func(minutes int) unit.UTC { return unit.UTC(1_800_000_000_000 + 60_000*minutes) }
 	sold := contract.ContinuousSales{{Period: contract.Period{From: at(0), To: at(15)}, Region: "a", Product: plan.FCRN, Share: unit.Megawatt, Price: "60 EUR"}}

@@ -105,7 +105,7 @@ type till map[sales.Sale][]contract.Lot
 func (t till) ring(p purse, sale sales.Sale, wattMillis int64) {
 	lots, read := t[sale]
 	if !read {
-		lots, _ = sale.Price.Lots(sale.Watts) // it was checked when it was booked
+		lots, _ = sale.Price.BookedLots(sale.Watts) // it was checked when it was booked
 		t[sale] = lots
 	}
 	if lots == nil {
