@@ -488,3 +488,24 @@ func TestAFleetWithNoSuchProductKeepsNothing(t *testing.T) {
 		t.Errorf("the ledger has %d homes, and a snapshot of %x", len(s.homes), s.snapshot())
 	}
 }
+
+func TestAnOfferEndsWithItsPlanHoweverLongTheLeaseForDipsIs(t *testing.T) {
+	s := newStreet(t, 1, 20)
+	s.assignment.Terms.Lease = 10 * time.Minute
+	s.sell(10_000)
+	for range 2 * lease / beat {
+		s.step()
+	}
+	if s.Summary().Can < 10_000 {
+		t.Fatalf("the homes offer only %d W", s.Summary().Can)
+	}
+	for i := range s.batteries {
+		s.batteries[i].silent = true
+	}
+	for range (lease + 5*time.Second) / beat {
+		s.step()
+	}
+	if m := s.Summary(); m.Can != 0 || m.Reach != 0 {
+		t.Errorf("once every plan has ended, the shard still counts on %+v", m)
+	}
+}

@@ -81,10 +81,13 @@ func (l *Ledger) CheckIn(position int, q *checkin.Request, about Home, next time
 	}
 	h := &l.homes[position]
 	l.count(h, -1)
-	defer l.putBack(h)
+	defer func() {
+		h.heardUntil = l.after(l.offerStands(h))
+		l.putBack(h)
+	}()
 	known := h.heardUntil != 0
 	l.hear(h, s, about.Rating)
-	h.offer, h.reach, h.heardUntil = min(s.Offer, about.left(h.held.watts)), min(s.Reach, about.Most), l.after(l.setting.Assignment.Terms.Lease)
+	h.offer, h.reach = min(s.Offer, about.left(h.held.watts)), min(s.Reach, about.Most)
 	if about.Leaving {
 		h.reach = 0
 	}
@@ -101,6 +104,15 @@ func (l *Ledger) CheckIn(position int, q *checkin.Request, about Home, next time
 		next = min(next, soon)
 	}
 	return min(next, plan.LongestContinuousInterval, l.lease()/3).Truncate(time.Millisecond)
+}
+
+// offerStands returns for how long a home is counted on. One that has a plan comes back well within its lease, so once that
+// has ended others must be free to cover for it. Any other comes back only as often as its plan for dips needs.
+func (l *Ledger) offerStands(h *home) time.Duration {
+	if h.sent.lease > 0 || h.sent.ends == 0 && h.held.ends != 0 {
+		return l.lease()
+	}
+	return l.setting.Assignment.Terms.Lease
 }
 
 func (l *Ledger) lease() time.Duration {
