@@ -190,8 +190,9 @@ func (l *Ledger) Close(position int) {
 	}
 }
 
-// Restart empties the account of a home that has begun a new boot. It keeps no plan on its disk, and may never speak of the product again (promise 2).
-func (l *Ledger) Restart(position int) {
+// WriteOff empties the account of a device that is disowned, or that has begun a new boot. One keeps no plan on its disk, and may
+// never speak of the product again (promise 2).
+func (l *Ledger) WriteOff(position int) {
 	if position < len(l.homes) {
 		h := &l.homes[position]
 		l.count(h, -1)

@@ -44,6 +44,7 @@ type Book struct {
 
 	slots    []slot
 	setbacks setbacks
+	holdings holdings
 }
 
 type home struct {
@@ -99,8 +100,9 @@ func (b *Book) Take(from Home, q *checkin.Request, log *logbook.Book) (saved boo
 }
 
 // NoteShare says that a home holds a share, so that its record is missing until a tally comes.
-func (b *Book) NoteShare(position int, log *logbook.Book) {
+func (b *Book) NoteShare(position int, share unit.Watts, log *logbook.Book) {
 	b.home(position, log)
+	b.holdings.note(position, share)
 	b.running.add(position, log.Moment())
 }
 

@@ -90,7 +90,7 @@ func (r *rig) take(position int, q checkin.Request) bool {
 
 func (r *rig) hold(position int, share unit.Watts) {
 	r.shares[position] = share
-	r.book.NoteShare(position, &r.log)
+	r.book.NoteShare(position, share, &r.log)
 }
 
 // tally returns one of the present era, that began at a true time.

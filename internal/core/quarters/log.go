@@ -38,15 +38,16 @@ type Log struct {
 
 // A LogReader gathers one from a shard's state and history.
 type LogReader struct {
-	log   Log
-	query LogQuery
-	times *timeline.Map
+	log      Log
+	query    LogQuery
+	times    *timeline.Map
+	disowned levels
 }
 
 // BeginLog returns a reader that has the minutes which are not yet in the history.
 func (b *Book) BeginLog(q LogQuery, log *logbook.Book) *LogReader {
 	r := &LogReader{query: q, times: new(log.AsOf(log.Index)).Map(q.Clocks)}
-	if q.Edges != nil {
+	if r.disowned = b.holdings.levels(r.times); q.Edges != nil {
 		r.log.Armed = make([]int64, len(q.Edges)-1)
 	} else {
 		seconds := q.To.Sub(q.From) / time.Second
@@ -97,8 +98,9 @@ func (r *LogReader) add(m *measured.Minute) {
 		if !blind && s == (measured.Second{}) {
 			continue
 		}
+		s, tainted := r.disowned.owned(s, at)
 		// Each second has its own date, since the first of a minute may be from before its era began, or before the meter did.
-		if own := r.times.Locate(m.At(n)); blind || own.To > own.From.Add(sharp) || own.Best.Sub(at).Abs() > time.Second {
+		if own := r.times.Locate(m.At(n)); blind || tainted || own.To > own.From.Add(sharp) || own.Best.Sub(at).Abs() > time.Second {
 			r.doubt(at, at+1000)
 		}
 		if at < r.query.From || at >= r.query.To {
@@ -121,7 +123,8 @@ func (r *LogReader) addArmed(m *measured.Minute, first unit.UTC) {
 			next++
 		}
 		if next > 0 && next < len(edges) {
-			r.log.Armed[next-1] += int64(m.Seconds[n].Armed)
+			s, _ := r.disowned.owned(m.Seconds[n], first+1000*unit.UTC(n))
+			r.log.Armed[next-1] += int64(s.Armed)
 		}
 	}
 }

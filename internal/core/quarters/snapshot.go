@@ -7,6 +7,7 @@ import (
 	"prearm/internal/core/piecewise"
 	"prearm/internal/core/tally"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -23,11 +24,24 @@ func (b *Book) Stream(out []byte, drain func([]byte) []byte) []byte {
 	out = wire.Int(wire.Uint(b.last.Append(out), b.floor), b.pageSince)
 	out = drain(appendRoll(appendRecords(out, b.page, b.ended), b.running))
 	out = drain(measured.AppendMinutes(measured.AppendMinutes(out, b.log.Open), b.closed))
-	return drain(wire.List(wire.List(out, b.slots, appendSlot), b.setbacks, appendSetback))
+	return b.holdings.stream(drain(wire.List(wire.List(out, b.slots, appendSlot), b.setbacks, appendSetback)), drain)
 }
 
 // Read reads what Stream wrote, for a shard with so many members.
 func (b *Book) Read(from *piecewise.Reader, members int) {
+	if b.readCommon(from, members); b.homes != nil {
+		b.holdings.read(from)
+	}
+}
+
+// Inherit is Read for the previous format, which kept no home's largest share.
+func (b *Book) Inherit(from *piecewise.Reader, members int) {
+	if b.readCommon(from, members); b.homes != nil { // a share is noted when its plan is renewed
+		b.holdings.since = checkin.Moment{Era: b.last.Era, Time: b.last.Time.Add(plan.LongestContinuousLease)}
+	}
+}
+
+func (b *Book) readCommon(from *piecewise.Reader, members int) {
 	*b = Book{}
 	n := from.Count()
 	if n > members {
@@ -52,7 +66,7 @@ func (b *Book) Read(from *piecewise.Reader, members int) {
 
 // Size returns about how many bytes it takes in a snapshot.
 func (b *Book) Size() int {
-	size := 32*len(b.homes) + len(b.page.Data) + 600*(len(b.log.Open)+len(b.closed))
+	size := 36*len(b.homes) + 32*len(b.holdings.disowned) + len(b.page.Data) + 600*(len(b.log.Open)+len(b.closed))
 	for i := range b.slots {
 		size += len(b.slots[i].entries)
 	}

@@ -119,6 +119,7 @@ func (s *Shard) revoke(id checkin.DeviceID, disown bool, at unit.UTC) error {
 	if disown {
 		s.disown(i)
 		s.ledger.WriteOff(i)
+		s.continuous.WriteOff(i)
 	}
 	return nil
 }

@@ -82,5 +82,6 @@ func (s *Shard) disown(position int) {
 	c := &s.contacts[position]
 	for _, visit := range s.stays.Visits(s.mover(c.id), &s.log) {
 		s.availability.Disown(&s.log.Timeline, &visit, c.mostHeld)
+		s.quarters.Disown(position, &visit, &s.log)
 	}
 }

@@ -17,7 +17,7 @@ func (s *Shard) fileTallies(from *arrival, q *checkin.Request) {
 // noteShare follows the serving of a request.
 func (s *Shard) noteShare(position int) {
 	if s.request.Continuous.Product != 0 && s.continuous.Share(position) > 0 {
-		s.quarters.NoteShare(position, &s.log)
+		s.quarters.NoteShare(position, s.continuous.Share(position), &s.log)
 	}
 }
 

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"prearm/api"
-	"prearm/internal/sys/known"
 )
 
 // The four homes that stay could hold the whole sale. They check in every two seconds, and the lease is 30 s.
 func TestADisownedDevicesContinuousShareIsFreeAtOnce(t *testing.T) {
-	if known.Bug(t, "N5004", "half a lease after the disowning") {
-		return
-	}
 	inWorld(t, 5, func(w *world) {
 		const sold = 8000
 		all := w.lineHomes("coast", 8)
