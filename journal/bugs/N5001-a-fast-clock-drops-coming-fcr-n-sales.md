@@ -1,6 +1,6 @@
 # N5001: a booking under a fast clock drops coming sales of FCR-N
 
-- **Status.** Open
+- **Status.** Mended
 - **Found by** a tester of the core, on five real nodes with a live meter. It showed in 2 runs of 2.
 - **Symptom.** A confirmed sale of 10 kW is never armed. It is no longer listed, and `prearm status --check` passes, but the measured log still shows it as sold. A block for dips from the same file starts on time.
 - **Promise.** 6: a confirmed change is not lost. A block is dropped as ended [only if the caller's clock agrees](../../docs/api.md).
@@ -11,5 +11,7 @@
   4. Put the clocks right. 45 s into the hour, dips have 40.4 kW of 40, and FCR-N has 0 of 10. Without step 3 it has 10.05.
 - **Cause.** `fleet.State.bookContinuous` and `keepContinuous` go by cluster time alone, and file every sale that has ended by it. Nothing brings a filed sale back. Blocks go by `apiserver.earliestNow`, which also asks the meter and the `Date` header.
   By reading, the same time cuts the new results. So under a fast clock a row for the next hours is confirmed and not booked, and under a slow one a row changes the past.
-- **Proposed fix.** Send `earliestNow` with the booking, and file only what has ended by that. Refuse a row that the clocks put on both sides of now.
-- **Test.** `apiserver.TestAClockThatIsAheadDropsNoContinuousSale`.
+- **Fix.** A booking counts from the meter's time, where that disagrees with the cluster's. A sale is filed only once every clock that the request knew of says that it has ended. With no meter, a row that begins or ends between the caller's time and the cluster's is refused. A declaration files only what it corrects.
+- **What we turned down.** To book from the caller's time, as blocks are kept by it. A token could then rewrite past sales with a false `Date`.
+- **Cost.** With no meter and a cluster that is slow, a row can still change the time that the cluster takes to be to come.
+- **Test.** `apiserver.TestAClockThatIsAheadDropsNoContinuousSale` and `fleet.TestAContinuousBookingGoesByTheMetersClock`.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/big"
@@ -18,8 +19,9 @@ import (
 // A ContinuousBooking is an [Amend] that has only results for a continuous product, and so says nothing of the schedule.
 type ContinuousBooking struct {
 	Results []contract.ContinuousSale
-	// IfVersion is as in an [Amend].
-	IfVersion uint64 `json:",omitempty"`
+	// IfVersion and Earliest are as in an [Amend].
+	IfVersion uint64   `json:",omitempty"`
+	Earliest  unit.UTC `json:",omitempty"`
 }
 
 // BookContinuous returns the sales as some results would leave them, or why the log would refuse those, whatever the shards hold.
@@ -106,22 +108,22 @@ func (s *State) bookContinuous(x *ContinuousBooking, c *Command) (string, *Refus
 	if len(x.Results) == 0 {
 		return "", refuse(Invalid, "there are no results: give at least one")
 	}
-	booked, refusal := s.checkSale(asked)
+	booked, refusal := s.checkSale(asked, s.now(c))
 	if refusal == nil {
 		refusal = s.refuseUnproposed(asked, s.now(c))
 	}
 	if refusal != nil {
 		return "", refusal
 	}
-	proposed := before.HasProposed(asked, s.Time)
-	action := "booked " + describeResults(x.Results, s.Time)
+	proposed := before.HasProposed(asked)
+	action := "booked " + describeResults(x.Results, s.now(c).Booked())
 	if !proposed && before.Proposal != nil && before.Proposal.Lowered != nil { // it was worked out from the sales that these replace
 		action += "; and " + s.retract(s.now(c))
 	}
 	if s.Config = s.Config.next(); proposed {
 		s.Config.Proposal, s.Config.Rollout.Revision = nil, before.revisionOnceRecorded(before.Rollout.Ordered, s.now(c))
 	}
-	s.keepContinuous(booked)
+	s.keepContinuous(booked, s.now(c), x.Earliest)
 	return action, nil
 }
 
@@ -149,18 +151,21 @@ func (s *State) declareContinuous(x *ContinuousDeclaration) (string, *Refusal) {
 			return "", refuse(Conflict, "%v is still to come: declare only what was sold, and use prearm contract book for the rest", sale.From)
 		}
 	}
-	// The almanac is read in order, so the past of what is still running must be filed first.
-	var kept contract.ContinuousSales
+	// The almanac is read in order, and before the config. So what a declaration corrects must be filed first.
+	var corrected, kept contract.ContinuousSales
 	for _, sale := range s.Config.Continuous {
-		before, after := contract.ContinuousSales{sale}, contract.ContinuousSales(nil)
-		if sale.From < now && slices.ContainsFunc(declared, func(d contract.ContinuousSale) bool { return d.Region == sale.Region && d.To > sale.From }) {
-			before, after = before.Cut(now)
+		until := sale.From
+		for _, d := range declared {
+			if d.Region == sale.Region && d.From < sale.To {
+				until = max(until, d.To)
+			}
 		}
-		kept = append(append(kept, before...), after...)
+		before, after := contract.ContinuousSales{sale}.Cut(until)
+		corrected, kept = append(corrected, before...), append(kept, after...)
 	}
 	s.Config = s.Config.next()
-	s.keepContinuous(kept)
-	s.fileContinuous(declared)
+	s.Config.Continuous, s.Config.Amended = kept, s.Config.Version
+	s.fileContinuous(append(corrected, declared...))
 	return fmt.Sprintf("declared (%s) %s", x.Reason, describeResults(declared, 0)), nil
 }
 
@@ -185,12 +190,14 @@ func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
 	return fmt.Sprintf("%d results for %v, from %v to %v, of %s MW hours%s", len(results), results[0].Product, span.From, span.To, hours.FloatString(3), &rows)
 }
 
-// keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest.
-func (s *State) keepContinuous(sales contract.ContinuousSales) {
+// keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest. Nothing
+// brings a filed sale back, so every clock must say that it has ended (promise 6).
+func (s *State) keepContinuous(sales contract.ContinuousSales, now Now, earliest unit.UTC) {
 	var ended contract.ContinuousSales
+	earliest = min(now.Cluster, now.Booked(), cmp.Or(earliest, now.Cluster))
 	s.Config.Continuous, s.Config.Amended = nil, s.Config.Version
 	for _, sale := range sales {
-		if sale.To <= s.Time {
+		if sale.To <= earliest {
 			ended = append(ended, sale)
 		} else {
 			s.Config.Continuous = append(s.Config.Continuous, sale)

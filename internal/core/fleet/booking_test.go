@@ -164,3 +164,16 @@ func TestAnAmendmentRecordsItsContinuousResultsOrNothing(t *testing.T) {
 		t.Errorf("the config is %+v, and the audit log says %q", c, l.LastAudit.Action)
 	}
 }
+
+func TestAContinuousBookingGoesByTheMetersClock(t *testing.T) {
+	for _, cluster := range []time.Duration{0, 6 * time.Hour} { // three hours slow, and three fast
+		l := newLender(t)
+		l.books(continuousSale("coast", 4*time.Hour, 5*time.Hour, 7))
+		l.now = zero.Add(cluster)
+		l.must(Command{Clocks: Clocks{Meter: zero.Add(3 * time.Hour)}, Change: &ContinuousBooking{Results: []contract.ContinuousSale{continuousSale("north", 0, 4*time.Hour, 5)}}})
+		want := contract.ContinuousSales{continuousSale("coast", 4*time.Hour, 5*time.Hour, 7), continuousSale("north", 3*time.Hour, 4*time.Hour, 5)}
+		if !slices.Equal(l.Config.Continuous, want) {
+			t.Errorf("with the cluster at %v, the sales are %+v", cluster, l.Config.Continuous)
+		}
+	}
+}

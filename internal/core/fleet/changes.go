@@ -44,6 +44,8 @@ type Amend struct {
 	Schedule contract.Schedule `json:"Amend"`
 	// Continuous, unless nil, are results for the continuous product. Both are recorded, or neither.
 	Continuous []contract.ContinuousSale `json:",omitempty"`
+	// Earliest, unless zero, is the earliest that any clock which the request knew of had. No continuous sale is over before that says so.
+	Earliest unit.UTC `json:",omitempty"`
 	// IfVersion, unless zero, is the version of the fleet config that the schedule was worked out from. See [Config.Amended].
 	IfVersion uint64 `json:",omitempty"`
 	// Booking says that the request named only blocks, and so says nothing of the standing contract.

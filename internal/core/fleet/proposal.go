@@ -19,11 +19,12 @@ import (
 // give one up. Only the fleet group may: a shard cannot know whether it was recorded.
 type Proposal struct {
 	Schedule contract.Schedule
-	// Lowered has the times for which less is to be sold of the continuous product.
-	Lowered contract.ContinuousSales `json:",omitempty"`
-	Actor   string
-	Since   unit.UTC
-	Epoch   uint64
+	// Lowered has the times for which less is to be sold of the continuous product, by results that were booked from BookedAt.
+	BookedAt unit.UTC                 `json:",omitempty"`
+	Lowered  contract.ContinuousSales `json:",omitempty"`
+	Actor    string
+	Since    unit.UTC
+	Epoch    uint64
 }
 
 // ProposalInDoubt reports whether a restore or an accepted loss may have forgotten that the proposal was recorded.
@@ -34,20 +35,12 @@ func (c *Config) ProposalInDoubt() bool { return c.Proposal != nil && c.Proposal
 const maxProposalAge = 30 * time.Second
 
 // Proposes reports whether a schedule is all that is proposed.
-func (c *Config) Proposes(s contract.Schedule) bool { return c.HasProposed(&Propose{Schedule: s}, 0) }
+func (c *Config) Proposes(s contract.Schedule) bool { return c.HasProposed(&Propose{Schedule: s}) }
 
 // HasProposed reports whether a change is the one that is proposed.
-func (c *Config) HasProposed(x *Propose, now unit.UTC) bool {
+func (c *Config) HasProposed(x *Propose) bool {
 	p := c.Proposal
-	if p == nil || !sameSchedule(p.Schedule, x.Schedule) {
-		return false
-	}
-	if x.Continuous == nil {
-		return p.Lowered == nil
-	}
-	now = max(now, p.Since)
-	_, left := p.Lowered.Cut(now)
-	return slices.Equal(left, c.lowering(x.Continuous, now))
+	return p != nil && sameSchedule(p.Schedule, x.Schedule) && slices.Equal(p.Lowered, c.lowering(x.Continuous, p.BookedAt))
 }
 
 // Giving returns the shards that must hold a change before it is recorded.
@@ -79,7 +72,7 @@ func changedMeanwhile() *Refusal {
 // One that is proposed needs no such check: shards that have since been founded or given more keep within the proposal.
 func (s *State) refuseUnproposed(x *Propose, now Now) *Refusal {
 	c := s.Config
-	if x.IfVersion == 0 || x.IfVersion == c.Version && x.Continuous == nil || c.HasProposed(x, s.Time) {
+	if x.IfVersion == 0 || x.IfVersion == c.Version && x.Continuous == nil || c.HasProposed(x) {
 		return nil
 	}
 	if len(c.Giving(x, min(s.Time, cmp.Or(now.Meter, s.Time)))) > 0 {
@@ -147,7 +140,7 @@ func (c *Config) revisionOnceRecorded(ordered contract.Contract, now Now) uint64
 }
 
 func (s *State) propose(x *Propose, c *Command) *Refusal {
-	booked, refusal := s.checkSale(x)
+	booked, refusal := s.checkSale(x, s.now(c))
 	if refusal != nil {
 		return refusal
 	}
@@ -160,7 +153,7 @@ func (s *State) propose(x *Propose, c *Command) *Refusal {
 		return refuse(Conflict, "another change of the contract waits for its shards: try again")
 	}
 	s.Config = s.Config.next()
-	s.Config.Proposal = &Proposal{Schedule: x.Schedule, Lowered: booked.Below(s.Config.Continuous), Actor: c.Actor, Since: s.Time, Epoch: epoch}
+	s.Config.Proposal = &Proposal{Schedule: x.Schedule, BookedAt: s.now(c).Booked(), Lowered: booked.Below(s.Config.Continuous), Actor: c.Actor, Since: s.Time, Epoch: epoch}
 	s.Config.Rollout.Revision++
 	return nil
 }
@@ -190,7 +183,7 @@ func (s *State) retract(now Now) string {
 
 // checkSale checks a change that was worked out from a version of the fleet config, or from any if that is zero.
 // It returns the continuous sales as the change would leave them.
-func (s *State) checkSale(x *Propose) (booked contract.ContinuousSales, _ *Refusal) {
+func (s *State) checkSale(x *Propose, now Now) (booked contract.ContinuousSales, _ *Refusal) {
 	c := s.Config
 	if x.IfVersion != 0 && !c.unamendedSince(x.IfVersion) {
 		return nil, changedMeanwhile()
@@ -203,7 +196,7 @@ func (s *State) checkSale(x *Propose) (booked contract.ContinuousSales, _ *Refus
 	if x.Continuous == nil {
 		return c.Continuous, nil
 	}
-	booked, err := c.BookContinuous(x.Continuous, s.Time)
+	booked, err := c.BookContinuous(x.Continuous, now.Booked())
 	if err != nil {
 		return nil, refuse(Invalid, "nothing was booked: %v", err)
 	}
@@ -267,7 +260,7 @@ func (r Rollout) mayExceed(region string, sale contract.Sale) bool {
 }
 
 func (s *State) retractIfProposed(x *Retract, c *Command) (string, *Refusal) {
-	if !s.Config.HasProposed(&Propose{Schedule: x.Schedule, Continuous: x.Continuous}, s.Time) || s.Config.ProposalInDoubt() {
+	if !s.Config.HasProposed(&Propose{Schedule: x.Schedule, Continuous: x.Continuous}) || s.Config.ProposalInDoubt() {
 		return "", nil
 	}
 	return s.retract(s.now(c)), nil

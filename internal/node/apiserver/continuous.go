@@ -9,6 +9,7 @@ import (
 	"prearm/internal/core/pay"
 	"prearm/internal/core/reserve"
 	"prearm/protocol/contract"
+	"prearm/protocol/unit"
 )
 
 func (s *Server) continuousRoutes() {
@@ -76,8 +77,8 @@ func (s *Server) bookContinuous(ctx context.Context, in *continuousBooking) (*bo
 		return nil, err
 	}
 	if in.DryRun {
-		config, now := s.cfg.FleetConfig(), s.now()
-		booked, err := s.vetContinuous(ctx, config, results, in.Oversell)
+		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
+		booked, err := s.vetContinuous(ctx, config, results, now, in.Oversell)
 		if err != nil {
 			return nil, err
 		}
@@ -96,8 +97,8 @@ func (s *Server) recordContinuous(ctx context.Context, results []contract.Contin
 		if done, err := s.amendedBefore(ctx, id); done || err != nil {
 			return err
 		}
-		config, now := s.cfg.FleetConfig(), s.now()
-		if _, err := s.vetContinuous(ctx, config, results, oversell); err != nil {
+		config, now := s.cfg.FleetConfig(), s.earliestNow(ctx)
+		if _, err := s.vetContinuous(ctx, config, results, now, oversell); err != nil {
 			return err
 		}
 		asked := &fleet.Propose{Schedule: config.Schedule, Continuous: results, IfVersion: config.Version}
@@ -107,7 +108,7 @@ func (s *Server) recordContinuous(ctx context.Context, results []contract.Contin
 			return err
 		}
 		err := s.record(ctx, config, asked, taken, now, func(version uint64) error {
-			return s.do(ctx, fleet.Command{ID: id, Change: &fleet.ContinuousBooking{Results: results, IfVersion: version}})
+			return s.do(ctx, fleet.Command{ID: id, Change: &fleet.ContinuousBooking{Results: results, IfVersion: version, Earliest: now}})
 		})
 		if !isConflict(err) {
 			return err
@@ -116,8 +117,8 @@ func (s *Server) recordContinuous(ctx context.Context, results []contract.Contin
 }
 
 // vetContinuous returns the sales as some results would leave the config's, unless those are not to be booked.
-func (s *Server) vetContinuous(ctx context.Context, config *fleet.Config, results []contract.ContinuousSale, oversell bool) (contract.ContinuousSales, error) {
-	booked, err := s.vetBooking(config, fleet.Amend{Booking: true, Continuous: results})
+func (s *Server) vetContinuous(ctx context.Context, config *fleet.Config, results []contract.ContinuousSale, now unit.UTC, oversell bool) (contract.ContinuousSales, error) {
+	booked, err := s.vetBooking(config, fleet.Amend{Booking: true, Continuous: results}, now)
 	if err != nil || oversell {
 		return booked, err
 	}

@@ -23,12 +23,12 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, x *fleet.Prop
 	if len(giving) == 0 {
 		return commit(version)
 	}
-	if !config.HasProposed(x, now) {
+	if !config.HasProposed(x) {
 		if err := s.do(ctx, fleet.Command{Change: x}); err != nil {
 			return err
 		}
 		// If the proposal has already gone, the change is refused and worked out again.
-		if config = s.cfg.FleetConfig(); config.HasProposed(x, now) {
+		if config = s.cfg.FleetConfig(); config.HasProposed(x) {
 			version = config.Version
 			giving = append(giving, config.Giving(x, now)...) // a shard may have been founded or given more meanwhile
 		}
@@ -45,7 +45,7 @@ func (s *Server) record(ctx context.Context, config *fleet.Config, x *fleet.Prop
 
 // retract gives up a change, if it is proposed. Should that fail, the proposal lapses.
 func (s *Server) retract(ctx context.Context, x *fleet.Propose) {
-	if ctx.Err() == nil && s.cfg.FleetConfig().HasProposed(x, s.now()) {
+	if ctx.Err() == nil && s.cfg.FleetConfig().HasProposed(x) {
 		_ = s.do(ctx, fleet.Command{Change: &fleet.Retract{Schedule: x.Schedule, Continuous: x.Continuous}})
 	}
 }
