@@ -30,7 +30,7 @@ It counted only records with no report. These choices were made by argument.
 | Any unplaced record needs a reason | One liar or one bad sensor would stop every daily closing |
 | Add them to the missing, and object over half | With 108 of 200 unplaced the error was 57%, and pay is 0 from 7%. So 92 would lose it all, and close. It would also stop a sound event whose activations all ran on from the last, and were paid there |
 | Count such activations apart | That is a new stored total, which earlier revisions lack |
-| **Chosen: over 2% with a pay factor under 1, or over half where none can have run on; and never one alone** | An event whose activations ran on, and which loses pay for some other cause, needs a reason too |
+| **Chosen: over 2% with a pay factor under 1, or over half where none can have run on; and never one alone** | An event whose activations ran on, and which loses pay for some other cause, needs a reason too. Such activations are now [divided](dividing-reports.md), so over half always needs a reason |
 
 The 2% is promise 10's tolerance, but it counts records and not watts. So a few large homes can still be unplaced, and cost some pay, in a statement that closes with no reason.
 Liars cannot block a closing, since `--accept-gap` answers the objection, and the audit log has the count.

@@ -35,6 +35,8 @@ func (r *Revision) Outdated(now *Revision) string {
 		return fmt.Sprintf("revision %d is from before a restore or an accepted loss, so its reports may have moved", r.Number)
 	case r.traceDigest() != now.traceDigest():
 		return fmt.Sprintf("the trace round event %d, or its clock, has changed since revision %d", r.Event.ID, r.Number)
+	case r.Next != now.Next && r.Stored == nil:
+		return fmt.Sprintf("the event after event %d, with which it may share activations, has changed since revision %d", r.Event.ID, r.Number)
 	case now.Late > r.Late+alike:
 		return fmt.Sprintf("the meter's clock has been set back since revision %d, so event %d may be dated late", r.Number, r.Event.ID)
 	case !r.Terms.Same(now.Terms):

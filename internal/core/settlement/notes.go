@@ -99,6 +99,12 @@ func (r Record) caveats(revision *Revision) (words []string) {
 	}) {
 		words = append(words, "several_baselines")
 	}
+	if r.divided {
+		words = append(words, "divided")
+	}
+	if r.dividedByMean {
+		words = append(words, "divided_by_mean")
+	}
 	if r.capped {
 		words = append(words, "capped")
 	}
@@ -184,18 +190,44 @@ func wayBackOf(crossing unit.UTC, r *checkin.Report) wayBack {
 
 // endWaysBack ends each of a device's ways back at its next crossing, from which on the next report
 // counts that power. It returns the earlier event's way back that shows in this event's series, if any.
-func endWaysBack(placements []Placement, e Event) (earlier wayBack) {
+func (r *Revision) endWaysBack(placements []Placement) (earlier wayBack) {
+	e := &r.Event
 	for i := range placements {
 		p := &placements[i]
 		length, released := &p.Report.Notes.WayBack, p.Crossing.Add(p.Report.Duration)
 		if i+1 < len(placements) && placements[i+1].Crossing > p.Crossing {
-			*length = min(*length, max(placements[i+1].Crossing.Sub(released), 0))
+			lasted := min(*length, max(placements[i+1].Crossing.Sub(released), 0))
+			if r.Stored == nil { // a revision from before the upgrade keeps its bytes
+				p.Report.Notes.WayBackPower = meanWayBack(&p.Report, &placements[i+1].Report, lasted)
+			}
+			*length = lasted
 		}
 		if p.Event != 0 && p.Event != e.ID && p.Crossing < e.Start && *length > 0 && released.Add(*length) > e.Shown().From {
 			earlier = wayBackOf(p.Crossing, &p.Report)
 		}
 	}
 	return earlier
+}
+
+// meanWayBack returns the mean power of as much of a report's way back as lasted until the next report's crossing. A battery's
+// steps down once if it holds an earlier dip's larger response, and the notes have only the mean of the whole. But the next
+// report begins with the power that was left, which shows on which side of that step its crossing fell.
+func meanWayBack(r, next *checkin.Report, lasted time.Duration) unit.Watts {
+	mean, planned := r.Notes.WayBackPower, r.Notes.WayBack
+	if lasted < time.Millisecond || lasted >= planned || len(r.Power) == 0 || r.Flattened || next.Flattened {
+		return mean
+	}
+	first, left := r.Power[len(r.Power)-1].Watts, unit.Watts(0)
+	if len(next.Power) > 0 && next.Power[0].After == 0 {
+		left = next.Power[0].Watts
+	}
+	switch {
+	case first <= mean:
+		return mean
+	case left > mean:
+		return min(first, left)
+	}
+	return min(first, mean+unit.Watts((mean-left).For(planned-lasted)/unit.Millijoules(lasted.Milliseconds())))
 }
 
 // addWaysBack adds what a record's equipment was set to deliver after each release. No tick takes two of them.

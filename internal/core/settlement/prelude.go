@@ -33,7 +33,7 @@ func (e Event) prolongs(events []Event) bool {
 
 // Prelude returns an event's.
 func (m *Meter) Prelude(e Event) Prelude {
-	p := Prelude{From: cmp.Or(m.Spell(e).Since, e.Start)}
+	p := Prelude{From: cmp.Or(m.since(e), e.Start)}
 	reach, release := Span{p.From.Add(-band.ReadyWithin - m.Watches.longestTimed()), e.Start}, e.Start
 	stays := slices.DeleteFunc(slices.Concat(meeting(m.Events, reach), meeting(m.NearMisses, reach)), func(stay Event) bool {
 		return stay.End >= e.Start || !stay.mayHaveCrossed()

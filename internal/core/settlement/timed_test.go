@@ -30,7 +30,7 @@ func timedEnergy(trace Trace, crossing float64) (settled, given unit.Millijoules
 	x.device("honest", report).Rating = 3000
 	e := m.Events[0]
 	spell := m.Spell(e)
-	r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}
+	r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Next: spell.Next, Longest: spell.Longest(0)}
 	r.Terms = asOne(sale(contract.NordicFFR, 0, 3000, 0, 0))
 	records := r.Fold(&x.Extract).Records
 	r.Limit(records)
@@ -111,7 +111,7 @@ func TestOverlappingReportsEarnNoTimeTwice(t *testing.T) {
 		var x someHomes
 		x.device("liar", reports...).Rating = rating
 		spell := m.Spell(e)
-		r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Longest: spell.Longest(0)}
+		r := Revision{Event: e, Around: m.Surroundings(Span{0, endOfTime}), Since: spell.Since, Until: spell.Until, Next: spell.Next, Longest: spell.Longest(0)}
 		records := r.Fold(&x.Extract).Records
 		r.Limit(records)
 		settled += Total(records).Energy

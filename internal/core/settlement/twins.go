@@ -127,5 +127,5 @@ func (c *Comparison) Finish() bool {
 }
 
 func (t *Tally) isMisdated(r *Record) bool {
-	return len(r.Reports) > 0 && (t.allMisdated || t.misdated[r.ID])
+	return (len(r.Reports) > 0 || r.inherits) && (t.allMisdated || t.misdated[r.ID])
 }
