@@ -612,7 +612,8 @@ func (w *world) replay(records []record, host hostFile) {
 		var least, most, doubtful, claims int64
 		var joules, watts float64
 		var known, sure float64 // the joules that the home can have reported, and those of them whose event is in no doubt
-		whole, unplaceable := true, false
+		whole, unplaceable, divided := true, false, false
+		own := span{w.crossing(e), w.crossing(e + 1)} // an activation that runs through several events gives each its own time
 		event := span{never, -never}
 		if e < len(w.events) {
 			event = w.events[e]
@@ -629,18 +630,28 @@ func (w *world) replay(records []record, host hostFile) {
 			}
 			// A faulty sensor may begin an activation ahead of an event, which may hold it if it came within a second of that event.
 			early := a.event < 0 && a.misread && a.began-second <= event.to && event.from-second <= a.until
-			if a.event == e || early && rows[0][1] > 0 {
-				most, joules, watts = most+count(a.sent), joules+a.joules, max(watts, float64(a.curve.watts()))
+			// One that ran on from an earlier event must be here too, unless it ended about then, or the sensor is faulty.
+			ranOn := a.event < e && !early && a.began < event.from && own.from-second < a.until
+			part := span{a.began - filterDelay, min(own.to, a.until)}
+			if ranOn {
+				part.from, doubt = own.from, doubt || a.event < 0 || a.checkpointed(w.lag) < own.from+second
+			}
+			if a.event == e || (early || ranOn) && (rows[0][1] > 0 || ranOn && !doubt) {
+				gave := a.joules
+				if ranOn || own.to != never && own.to-second < a.until {
+					gave, divided = a.joulesIn(part.from, part.to), true
+				}
+				most, joules, watts = most+count(a.sent), joules+gave, max(watts, float64(a.curve.watts()))
 				claims, whole = claims+a.claim, whole && a.ended != never
 				least, doubtful = least+count(a.saved != never && !early), doubtful+count(a.saved != never && !early && doubt)
 			}
-			if a.event == e {
-				until := a.checkpointed(w.lag)
+			if a.event == e || ranOn && !doubt {
+				until := min(a.checkpointed(w.lag), own.to)
 				if eye.failed < a.until { // what it gave after the event is capped
 					until = min(until, event.to)
 				}
-				if known += a.joulesIn(a.began-filterDelay, until); !doubt {
-					sure += a.joulesIn(a.began-filterDelay, until)
+				if known += a.joulesIn(part.from, until); !doubt {
+					sure += a.joulesIn(part.from, until)
 				}
 			}
 		}
@@ -663,7 +674,7 @@ func (w *world) replay(records []record, host hostFile) {
 		case n < least-doubtful || n > most || (n == 0) != (outcome == missing || outcome == unplaced) || n == 0 && claim != 0:
 			fail("settlement", "its record does not fold its saved activations: "+record)
 		case n > 0:
-			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); host.Notes && most == 1 && i >= 0 {
+			if i := slices.IndexFunc(acts, func(a *activation) bool { return a.event == e && a.sent }); host.Notes && most == 1 && !divided && i >= 0 {
 				if why := acts[i].falseNotes(rows[0], w.lag, followed); why != "" {
 					fail("baseline", why+": "+record)
 				}
@@ -695,6 +706,16 @@ func remembered(heard []int64, acts []*activation, off int64) []int64 {
 		}
 	}
 	return slices.DeleteFunc(heard, func(t int64) bool { return t > off-syncWithin })
+}
+
+// crossing returns when an event first reached the trigger, or never if there is no such event.
+func (w *world) crossing(e int) int64 {
+	for _, dip := range w.dips {
+		if e < len(w.events) && dip.from >= w.events[e].from {
+			return dip.from
+		}
+	}
+	return never
 }
 
 // imported reports whether the live meter was off in an event. Its recording's clock may then be out, for all that the cluster knows.

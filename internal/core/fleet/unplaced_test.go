@@ -21,15 +21,15 @@ func TestAStatementWithManyUnplacedRecordsIsClosedOnlyForAReason(t *testing.T) {
 		score             settlement.Score
 		follows, refused  bool
 	}{
-		"nearly all":                     {1200, 1202, noPay, false, true},
-		"under half, and pay is lost":    {92, 200, noPay, false, true},
-		"just over 2%":                   {21, 1000, noPay, false, true},
-		"just 2%":                        {20, 1000, noPay, false, false},
-		"one liar in a small fleet":      {1, 3, noPay, false, false},
-		"half, with full pay":            {100, 200, fullPay, false, false},
-		"most, in a dip that owed none":  {101, 200, fullPay, false, true},
-		"all ran on from the last event": {200, 200, fullPay, true, false},
-		"all, and none seems to have":    {200, 200, noPay, true, true},
+		"nearly all":                    {1200, 1202, noPay, false, true},
+		"under half, and pay is lost":   {92, 200, noPay, false, true},
+		"just over 2%":                  {21, 1000, noPay, false, true},
+		"just 2%":                       {20, 1000, noPay, false, false},
+		"one liar in a small fleet":     {1, 3, noPay, false, false},
+		"half, with full pay":           {100, 200, fullPay, false, false},
+		"most, in a dip that owed none": {101, 200, fullPay, false, true},
+		"all, just after another event": {200, 200, fullPay, true, true},
+		"all, then, and pay is lost":    {200, 200, noPay, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := founded(t)

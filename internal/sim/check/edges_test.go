@@ -84,8 +84,7 @@ func stepAmongLines(s *story, h *home, watts unit.Watts) {
 
 // cappedAcrossEvents has a home with a faulty sensor claim far too much for two linked events, and be paid so many joules.
 func cappedAcrossEvents(s *story, h *home, paid float64) {
-	runsOnThroughCalm(s, h)
-	h.facts["fails"] = fact{15, func(l *history.Lane, at history.Time, i int) { l.Misreads(at, i, history.Sensor{Millihertz: -150}) }}
+	misreadsThroughCalm(s, h)
 	report := activationReport
 	report.Energy = unit.FromJoules(90_000)
 	h.facts["report"] = h.reports(h.facts["report"].at, 3, 10, report)

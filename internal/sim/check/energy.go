@@ -12,6 +12,9 @@ import (
 // event is its true power relative to its baseline, from the crossing to the end of each activation. The
 // checks of promises 1 and 7 compare those two moments with the true frequency.
 
+// drawnWithin is how near a report's points of power are to its readings. Its energy is divided by them.
+const drawnWithin = 0.01
+
 // crossed returns when the device first read the crossing. Its filter takes two more readings to believe it.
 func (a *activation) crossed() time.Duration { return a.from - 2*readingInterval }
 
@@ -41,19 +44,34 @@ func (d *device) joules(s span) (delivered, uncertainty float64) {
 func (d *device) checkEnergy(event int, row history.Row, held []*report) {
 	promise, sums := &d.findings.Energy, &d.findings.statements[event]
 	promise.Checked++
-	var least, most, uncertainty float64
+	var least, most, uncertainty, undated float64
 	for _, r := range held {
 		a := &d.activations[r.activation]
-		whole, wholeUncertainty := d.joules(span{a.crossed(), a.to})
+		likely, shortest, longest := d.given(r)
+		whole, wholeUncertainty := d.joules(likely)
 		recorded := whole
-		if a.recorded < a.to {
-			recorded, _ = d.joules(span{a.crossed(), a.recorded})
+		if a.recorded < likely.to {
+			recorded, _ = d.joules(span{likely.from, max(likely.from, a.recorded)})
+		}
+		if r.isPart() {
+			low, _ := d.joules(shortest)
+			high, _ := d.joules(longest)
+			doubt := max(whole-low, high-whole)
+			wholeUncertainty += doubt + drawnWithin*whole
+			if max(r.from.to-r.from.from, r.to.to-r.to.from) > 2*d.scoreUncertainty {
+				undated += doubt
+			}
 		}
 		least += recorded
 		most += whole
 		uncertainty += wholeUncertainty
 	}
 	settled := row.Energy.Joules()
+	if undated > 0 {
+		shift := min(max(settled-most, -undated), undated)
+		least, most, uncertainty = least+shift, most+shift, uncertainty-math.Abs(shift)
+		promise.cannotJudge("an activation ran through several events, and nothing dates well when the next began in it")
+	}
 	if d.capped(event, row) {
 		// The rest was delivered after the event.
 		sums.CappedJ += max(most-settled, 0)

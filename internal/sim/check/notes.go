@@ -15,6 +15,8 @@ const (
 	longestWayBack = 5 * time.Minute
 	// restsWithin is how long after a hand-back a device may doubt that its equipment is at rest: 5 s for a draw to rise, and as long again in a pause.
 	restsWithin = 10 * time.Second
+	// sameBaseline is the part of a rating by which baselines may differ, and a report not say so.
+	sameBaseline = 0.02
 )
 
 // checkNotes judges a record that holds the given reports.
@@ -79,14 +81,18 @@ type trueNotes struct {
 func (d *device) addTrueNotes(t *trueNotes, r *report) {
 	a := &d.activations[r.activation]
 	var recorded, whole float64
+	likely, shortest, longest := d.given(r)
+	if r.isPart() && d.baselineChangedIn(a) {
+		longest = a.span // the report does not say in which event it assumed how much
+		t.assumed.add(-sameBaseline*float64(d.life.Rating)*(likely.to-likely.from).Seconds(), 0)
+	}
 	commanded, line := false, d.lineAsked()
 	for _, m := range d.during(a.span) {
 		// What a home would have drawn is assumed. What it exports besides is metered.
 		assumed := func(onLine int64) float64 { return float64(min(m.delivered, max(m.baseline-int32(onLine), 0))) }
 		least, most := line.extremes(span{m.from - actWithin, m.to})
-		from := max(m.from, a.from)
-		whole += assumed(least) * (min(m.to, a.to) - from).Seconds()
-		recorded += assumed(most) * max(min(m.to, a.to, a.recorded)-from, 0).Seconds()
+		whole += assumed(least) * max(min(m.to, longest.to)-max(m.from, a.from, longest.from), 0).Seconds()
+		recorded += assumed(most) * max(min(m.to, shortest.to, a.recorded)-max(m.from, a.from, shortest.from), 0).Seconds()
 		if m.asked > 0 {
 			commanded = commanded || m.from < a.recorded
 			for _, resting := range append([]int32{m.baseline}, d.commandedBefore(m.from)...) {
@@ -97,13 +103,27 @@ func (d *device) addTrueNotes(t *trueNotes, r *report) {
 		}
 	}
 	_, uncertainty := d.joules(a.span)
+	if r.isPart() {
+		uncertainty += drawnWithin * whole
+	}
 	t.assumed.add(recorded-uncertainty, whole+uncertainty)
 	t.anyBaseline = t.anyBaseline || !commanded
 	t.mayBeUnsettled = t.mayBeUnsettled || d.calledAgainSoon(a.span)
-	t.cutShort = t.cutShort || a.cutShort
+	t.cutShort = t.cutShort || a.cutShort && !r.open
 	// An old disk may send a checkpoint in place of the report, and a host that stalls leaves its devices without readings.
-	t.mayBeCutShort = t.mayBeCutShort || a.recorded < a.to || len(d.rollbacks) > 0 || d.host.Lag > actWithin
+	t.mayBeCutShort = t.mayBeCutShort || a.cutShort || a.recorded < a.to || len(d.rollbacks) > 0 || d.host.Lag > actWithin
 	d.addWayBack(t, r)
+}
+
+// baselineChangedIn reports whether a home delivered against more than one baseline in an activation.
+func (d *device) baselineChangedIn(a *activation) bool {
+	var baselines []int32
+	for _, m := range d.during(a.span) {
+		if m.delivered > 0 {
+			baselines = append(baselines, m.baseline)
+		}
+	}
+	return len(slices.Compact(baselines)) > 1
 }
 
 // calledAgainSoon reports whether any command that is in force in a span began soon after a hand-back.
@@ -120,7 +140,7 @@ func (d *device) calledAgainSoon(s span) bool {
 // addWayBack adds the time from an activation's release until its equipment was handed back or the next began, and the energy in that.
 func (d *device) addWayBack(t *trueNotes, r *report) {
 	a := &d.activations[r.activation]
-	if a.cutShort {
+	if a.cutShort || r.ends && a.recorded > r.to.to && d.misreadsFrom == forever {
 		return
 	}
 	late := 2*readingInterval + d.host.Lag
@@ -157,7 +177,7 @@ func (d *device) addWayBack(t *trueNotes, r *report) {
 		// A crossing that came just after the hand-back may be dated just before it.
 		least = min(least, d.activations[next].from-a.to-late-2*d.scoreUncertainty)
 	}
-	if a.recorded < a.to || len(d.rollbacks) > 0 || !r.timed || d.nextIsUndated(r) {
+	if a.recorded < a.to || len(d.rollbacks) > 0 || !r.timed || d.nextIsUndated(r) || r.open {
 		least = 0
 	}
 	t.wayBack.add(least.Seconds(), most.Seconds())
