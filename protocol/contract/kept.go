@@ -21,3 +21,16 @@ func (p Price) Kept(was, next Sale) (Price, error) {
 	}
 	return "", fmt.Errorf("it was sold as %s, and nothing says what %g MW would earn: give its price, or the price %s", p, next.Share.MW(), NoPrice)
 }
+
+// CheckKept says which of the sales' prices would be lost, if another were laid over them by [ContinuousSales.With].
+func (ss ContinuousSales) CheckKept(s ContinuousSale) error {
+	for _, was := range ss {
+		if was.Region != s.Region || was.To <= s.From || s.To <= was.From {
+			continue
+		}
+		if _, err := s.over(was); err != nil {
+			return fmt.Errorf("%s from %v: %w", s.Region, max(s.From, was.From), err)
+		}
+	}
+	return nil
+}

@@ -36,6 +36,19 @@ func TestADeclarationKeepsAPriceOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheAuditLogNamesEachPriceThatEnds(t *testing.T) {
+	g := soldAtPrices(t, map[string]contract.Price{"north": "7 EUR", "coast": "9 EUR"})
+	next := g.Config.Schedule
+	next.Standing.Prices = map[string]contract.Price{"north": "7 EUR"}
+	next.Blocks = []contract.Block{{From: zero.Add(2 * time.Hour), To: zero.Add(3 * time.Hour), Products: map[string]contract.Product{"north": contract.Droop}}}
+	g.must(Command{Change: &Amend{Schedule: next}})
+	for _, want := range []string{"ended the standing prices: coast 9 EUR", "the price of north, 7 EUR, ends"} {
+		if !strings.Contains(g.LastAudit.Action, want) {
+			t.Errorf("%q is not in %q", want, g.LastAudit.Action)
+		}
+	}
+}
+
 func (g *group) retireTheCoast() {
 	g.must(Command{Change: &Amend{Schedule: contract.Schedule{Standing: sold(contract.Static, 1000, 0)}}})
 	g.must(Command{Change: &Advance{Shrunk: g.Config.Rollout.Revision}})

@@ -62,6 +62,9 @@ func (s *Server) declareContinuous(ctx context.Context, in *body[api.ContinuousD
 	if err = cmp.Or(err, checkReason(in.Body.Reason)); err != nil {
 		return nil, err
 	}
+	if err := s.refuseLostPrices(ctx, sales); err != nil {
+		return nil, err
+	}
 	return nil, s.doOnce(ctx, fleet.Command{Change: &fleet.ContinuousDeclaration{Sales: sales, Reason: in.Body.Reason}})
 }
 
