@@ -30,8 +30,10 @@ type resumption struct {
 	started unit.Instant
 	timing  bool
 	done    bool
-	// slow says that the equipment takes over a second to reach full power.
-	slow bool
+	// slow is how long the equipment takes to reach full power, if that is over a second. It may then have more commands
+	// on their way than are kept, so replaced has the largest of those.
+	slow     time.Duration
+	replaced peak
 	// fromRest says that the newest was given while the draw showed no earlier command.
 	fromRest bool
 	// read is when the equipment was last read. shown says that done was set by a change in the draw,
@@ -69,6 +71,9 @@ func (r *resumption) assumeLag() {
 
 // command records a new setpoint. atRest says that the equipment was under no command until now.
 func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
+	if r.slow > 0 {
+		r.replaced.note(now, r.commands[0], r.slow)
+	}
 	copy(r.commands[1:], r.commands[:])
 	r.commands[0] = int32(w)
 	r.commanded = now
@@ -80,6 +85,23 @@ func (r *resumption) command(now unit.Instant, w unit.Watts, atRest bool) {
 		r.timing = true
 	}
 }
+
+// A peak is the largest of the values that were noted in some time before the last. It forgets none within a span, and all within two.
+type peak struct {
+	newer, older int32
+	turns        unit.Instant
+}
+
+func (p *peak) note(now unit.Instant, w int32, span time.Duration) {
+	if now >= p.turns.Add(span) {
+		*p = peak{turns: now.Add(span)}
+	} else if now >= p.turns {
+		*p = peak{older: p.newer, turns: p.turns.Add(span)}
+	}
+	p.newer = max(p.newer, w)
+}
+
+func (p *peak) most() unit.Watts { return unit.Watts(max(p.newer, p.older)) }
 
 // take notes that the shell passes the newest command on. If the shell has
 // stalled, that is long after the reading that caused the command.
@@ -120,7 +142,7 @@ func (r *resumption) drawChanged(now unit.Instant, under unit.Watts) {
 	switch obeyed := r.obeyed(under, 0); {
 	case obeyed >= 0:
 		clear(r.commands[obeyed+1:]) // equipment never goes back to an older command
-	case r.slow && under > 0 && !r.hadTimeToObey(now): // it may be obeying a setpoint that is older than any that are kept
+	case under > 0 && under <= r.replaced.most().Percent(101) && !r.hadTimeToObey(now): // it may be obeying one that is not kept
 	case r.handedBack() && !r.rising:
 		r.done = true
 		r.shown = true
