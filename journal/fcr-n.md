@@ -57,6 +57,7 @@ A power cut loses the tallying since the last renewal, up to 25 s, and the recor
 Each check-in has the seconds since the last, at about two bytes each. The shard adds them up, and keeps no home's own. A second stays open for five minutes, and is a gap if its readings cover under 97% of the floor.
 
 - **Traces are not signed.** That would put a signature on every renewal. No pay depends on them, but a stolen node can falsify the log until it is replaced.
+- **A second that a home dated by the last leader stays in that leader's era,** and the parts are [added when the log is read](bugs/L3555-the-log-lost-what-homes-dated-by-a-dead-leader.md).
 - **The baseline includes any response to a dip.** So the log shows FCR-N alone, as an event's report shows FCR-D alone. One cluster does not know what the other side's asked for.
 - **A second is right if the line asked for that power within the product's speed.** Against the same second of the meter, a fleet that is two seconds late would be blamed for what the buyer allows.
 
@@ -86,7 +87,6 @@ Reading the code for offers showed a fault in the money for dips: it asked only 
 
 - What was armed in a time that a restore forgot is not rebuilt from the tallies, and a past sale cannot be declared. That time is `undecided` for good.
 - `prearm salvage` writes forgotten tallies out, but `device resave` does not save them again.
-- A change of leader loses the traces that homes had dated by the old one, up to 25 s of them. They could be taken if the clock had not stepped.
 - The log is not in a retention export. It is deleted fourteen months after the tallies.
 
 ## The cluster

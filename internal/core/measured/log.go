@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
+	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 	"prearm/protocol/wire"
 )
@@ -18,8 +20,9 @@ const (
 	Late = 5 * time.Minute
 	// early allows for the error in a home's idea of the cluster's time.
 	early = 5 * time.Second
-	// maxOpen is more minutes than can be open at once, unless clocks have jumped.
-	maxOpen = 16
+	// mostEarlier bounds the open minutes of earlier eras. Beyond it the oldest close early, and so keep their gaps.
+	// The present era's are bounded by Late.
+	mostEarlier = 24
 	// coveredPercent of the shares must have a reading, or the second is a gap.
 	coveredPercent = 97
 )
@@ -62,47 +65,67 @@ type Log struct{ Open []Minute }
 // A Cursor is the last second of one home's that the log has counted.
 type Cursor = checkin.Moment
 
-// second returns the place of a time, or nil if there is no room for it.
-func (l *Log) second(era checkin.Era, t unit.UTC) *Second {
-	if m := l.minute(era, t); m != nil {
-		return &m.Seconds[t%60_000/1000]
+// find returns the open minute that has a time, or nil.
+func (l *Log) find(at checkin.Moment) *Minute {
+	at.Time -= at.Time % 60_000
+	for i := range slices.Backward(l.Open) {
+		if l.Open[i].From == at {
+			return &l.Open[i]
+		}
 	}
 	return nil
 }
 
-func (l *Log) minute(era checkin.Era, t unit.UTC) *Minute {
-	from := checkin.Moment{Era: era, Time: t - t%60_000}
-	i := len(l.Open) - 1
-	for i >= 0 && l.Open[i].From != from {
-		i--
+// open is find, but adds a minute that is lacking.
+func (l *Log) open(at checkin.Moment) *Minute {
+	if m := l.find(at); m != nil {
+		return m
 	}
-	if i < 0 {
-		if len(l.Open) == maxOpen {
-			return nil
+	l.Open = append(l.Open, Minute{From: checkin.Moment{Era: at.Era, Time: at.Time - at.Time%60_000}})
+	return &l.Open[len(l.Open)-1]
+}
+
+func (l *Log) earlier(present checkin.Era) (n int) {
+	for i := range l.Open {
+		if l.Open[i].From.Era != present {
+			n++
 		}
-		i, l.Open = len(l.Open), append(l.Open, Minute{From: from})
 	}
-	return &l.Open[i]
+	return n
+}
+
+// Eras are a shard's: see [timeline.Timeline.Carry].
+type Eras interface {
+	Carry(checkin.Era) (timeline.Carry, bool)
 }
 
 // Add counts a home's trace, and each of its seconds at most once. It believes the home as far as its rating
-// goes (promise 8). A second of another era, or that is not recent, is dropped, and so leaves a gap.
-func (l *Log) Add(now checkin.Moment, home *Cursor, rating unit.Watts, trace checkin.Trace) {
-	if trace.First.Era != now.Era {
+// goes (promise 8). A second that is not recent is dropped, and so leaves a gap.
+//
+// A home goes by one leader's time until the next has answered it. Those seconds stay in their own era's minutes,
+// since only the meter can tell just how the two clocks stood.
+func (l *Log) Add(now checkin.Moment, eras Eras, home *Cursor, rating unit.Watts, trace checkin.Trace) {
+	era := trace.First.Era
+	own, known := eras.Carry(era)
+	if !known {
 		return
 	}
-	if home.Era != now.Era || home.Time > now.Time.Add(Late) { // the clock has gone back, beyond any minute that is open
-		*home = Cursor{Era: now.Era}
+	from := max(now.Time.Add(-Late)-own.By, own.Lasted.From.Add(-early))
+	until := min(now.Time.Add(early)-own.By, own.Lasted.To.Add(plan.LongestContinuousLease))
+	if last, known := eras.Carry(home.Era); known && home.Time+last.By <= now.Time.Add(Late) { // or else the clock has gone back
+		from = max(from, home.Time+last.By-own.By+1)
 	}
 	for at, s := range trace.Seconds() {
-		if at <= home.Time || at < now.Time.Add(-Late) || at > now.Time.Add(early) {
+		if at < from || at > until {
 			continue
 		}
-		if sum := l.second(now.Era, at); sum != nil {
-			draw := min(max(s.Draw, -rating), rating)
-			sum.Add(Second{Draw: draw, Baseline: draw + min(max(s.Baseline-s.Draw, -rating), rating), Covered: min(s.Share, rating)})
-			home.Time = at
+		second := checkin.Moment{Era: era, Time: at}
+		if era != now.Era && l.find(second) == nil && l.earlier(now.Era) >= mostEarlier {
+			continue
 		}
+		draw := min(max(s.Draw, -rating), rating)
+		l.open(second).Seconds[at%60_000/1000].Add(Second{Draw: draw, Baseline: draw + min(max(s.Baseline-s.Draw, -rating), rating), Covered: min(s.Share, rating)})
+		*home = second
 	}
 }
 
@@ -110,25 +133,28 @@ func (l *Log) Add(now checkin.Moment, home *Cursor, rating unit.Watts, trace che
 func (l *Log) NoteArmed(since unit.UTC, now checkin.Moment, floor unit.Watts) {
 	since = max(since, now.Time.Add(-Late))
 	for at := since - since%1000 + 1000; at <= now.Time && floor > 0; at += 1000 {
-		if sum := l.second(now.Era, at); sum != nil {
-			sum.Armed = floor
-		}
+		l.open(checkin.Moment{Era: now.Era, Time: at}).Seconds[at%60_000/1000].Armed = floor
 	}
 }
 
 // NoteBlind marks a time in which the shard had no entry, and cannot say what its floor was.
 func (l *Log) NoteBlind(since checkin.Moment, length time.Duration) {
 	for at := since.Time - since.Time%1000 + 1000; at <= since.Time.Add(length); at += 1000 {
-		if m := l.minute(since.Era, at); m != nil {
-			m.Blind |= 1 << (at % 60_000 / 1000)
-		}
+		l.open(checkin.Moment{Era: since.Era, Time: at}).Blind |= 1 << (at % 60_000 / 1000)
 	}
 }
 
 // Close removes and returns the minutes that can take no more. If the clock has jumped, a later minute may have the same time.
-func (l *Log) Close(now checkin.Moment) (closed []Minute) {
+func (l *Log) Close(now checkin.Moment, eras Eras) (closed []Minute) {
+	excess := l.earlier(now.Era) - mostEarlier
 	over := func(m *Minute) bool {
-		return m.From.Era != now.Era || m.From.Time.Add(time.Minute+Late) <= now.Time || m.From.Time > now.Time.Add(early)
+		if m.From.Era != now.Era && excess > 0 {
+			excess--
+			return true
+		}
+		own, known := eras.Carry(m.From.Era)
+		from := m.From.Time + own.By
+		return !known || from.Add(time.Minute+Late) <= now.Time || from > now.Time.Add(early)
 	}
 	for i := 0; i < len(l.Open); i++ {
 		if over(&l.Open[i]) {

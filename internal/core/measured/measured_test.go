@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"prearm/internal/core/timeline"
 	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
@@ -15,6 +16,12 @@ import (
 
 func moment(seconds int) checkin.Moment {
 	return checkin.Moment{Era: 3, Time: 1_800_000_000_000 + unit.UTC(seconds)*1000}
+}
+
+type oneEra struct{}
+
+func (oneEra) Carry(id checkin.Era) (timeline.Carry, bool) {
+	return timeline.Carry{Lasted: timeline.Range{To: unit.LastUTC}}, id == moment(0).Era
 }
 
 func traceOf(first, seconds int, s checkin.TraceSecond) checkin.Trace {
@@ -27,16 +34,16 @@ func TestTheLogCountsEachSecondOnceAndMarksItsGaps(t *testing.T) {
 	var a, b, liar Cursor
 	honest := checkin.TraceSecond{Draw: -300, Baseline: 200, Share: 1000}
 	l.NoteArmed(moment(-1).Time, moment(59), 2000)
-	l.Add(moment(20), &a, 3000, traceOf(0, 20, honest))
-	l.Add(moment(40), &a, 3000, traceOf(0, 40, honest)) // the first reply was lost
-	l.Add(moment(200), &b, 3000, traceOf(0, 30, honest))
-	l.Add(moment(200), &liar, 100, traceOf(50, 1, checkin.TraceSecond{Draw: -9000, Baseline: 9000, Share: 9000}))
-	l.Add(moment(200), &liar, 100, traceOf(900, 60, honest))
-	l.Add(moment(359), &b, 3000, traceOf(30, 20, honest)) // too late
-	if early := l.Close(moment(359)); early != nil {
+	l.Add(moment(20), oneEra{}, &a, 3000, traceOf(0, 20, honest))
+	l.Add(moment(40), oneEra{}, &a, 3000, traceOf(0, 40, honest)) // the first reply was lost
+	l.Add(moment(200), oneEra{}, &b, 3000, traceOf(0, 30, honest))
+	l.Add(moment(200), oneEra{}, &liar, 100, traceOf(50, 1, checkin.TraceSecond{Draw: -9000, Baseline: 9000, Share: 9000}))
+	l.Add(moment(200), oneEra{}, &liar, 100, traceOf(900, 60, honest))
+	l.Add(moment(359), oneEra{}, &b, 3000, traceOf(30, 20, honest)) // too late
+	if early := l.Close(moment(359), oneEra{}); early != nil {
 		t.Fatalf("%d minutes closed early", len(early))
 	}
-	closed := l.Close(moment(360))
+	closed := l.Close(moment(360), oneEra{})
 	if len(closed) != 1 || len(l.Open) != 0 || closed[0].From != moment(0) {
 		t.Fatalf("%d minutes closed, and %d are open", len(closed), len(l.Open))
 	}
@@ -54,11 +61,11 @@ func TestTheLogGoesOnAfterItsClockHasGoneBack(t *testing.T) {
 	var l Log
 	var home Cursor
 	s := checkin.TraceSecond{Baseline: 100, Share: 100}
-	l.Add(moment(3620), &home, 3000, traceOf(3600, 20, s))
-	if closed := l.Close(moment(20)); len(closed) != 1 {
+	l.Add(moment(3620), oneEra{}, &home, 3000, traceOf(3600, 20, s))
+	if closed := l.Close(moment(20), oneEra{}); len(closed) != 1 {
 		t.Fatalf("%d minutes closed", len(closed))
 	}
-	if l.Add(moment(20), &home, 3000, traceOf(0, 20, s)); len(l.Open) != 1 || l.Open[0].Seconds[19].Delivered() != 100 {
+	if l.Add(moment(20), oneEra{}, &home, 3000, traceOf(0, 20, s)); len(l.Open) != 1 || l.Open[0].Seconds[19].Delivered() != 100 {
 		t.Errorf("the log has %+v", l.Open)
 	}
 }
@@ -89,5 +96,15 @@ func TestAQuarterHourIsScoredAgainstTheLine(t *testing.T) {
 		if _, known := s.ErrorPart(); known != c.known || s.Strays() != c.strays || s.Seconds != 900 || s.Held != 900 || s.Gaps != c.gaps {
 			t.Errorf("%s: %+v", name, s)
 		}
+	}
+}
+
+func BenchmarkAddingATrace(b *testing.B) {
+	var l Log
+	l.NoteArmed(moment(-300).Time, moment(25), 1000)
+	trace := traceOf(0, 25, checkin.TraceSecond{Draw: -300, Baseline: 200, Share: 1000})
+	for b.Loop() {
+		home := moment(-1)
+		l.Add(moment(25), oneEra{}, &home, 3000, trace)
 	}
 }

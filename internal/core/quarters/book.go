@@ -84,7 +84,7 @@ func (b *Book) Take(from Home, q *checkin.Request, log *logbook.Book) (saved boo
 		return false
 	}
 	h := b.home(from.Position, log)
-	b.log.Add(log.Moment(), &h.traced, from.Rating, q.Trace)
+	b.log.Add(log.Moment(), log, &h.traced, from.Rating, q.Trace)
 	if len(q.Tallies) == 0 || !from.Proved || len(b.page.Data) >= largestPage || !h.quota.Take(log.Age, len(q.Tallies)) {
 		return false
 	}
@@ -106,22 +106,25 @@ func (b *Book) NoteShare(position int, share unit.Watts, log *logbook.Book) {
 	b.running.add(position, log.Moment())
 }
 
-// Advance runs at each entry, before its check-ins. The floor has held since the entry before, which was at least some time ago.
-func (b *Book) Advance(log *logbook.Book, elapsed time.Duration, floor unit.Watts, share func(position int) unit.Watts) {
+// Advance runs at each entry, before its check-ins. The floor has held since the entry before, which was between elapsed and longest ago.
+func (b *Book) Advance(log *logbook.Book, elapsed, longest time.Duration, floor unit.Watts, share func(position int) unit.Watts) {
 	if b.homes == nil {
 		return
 	}
 	now, last := log.Moment(), b.last
 	pause := max(elapsed, now.Time.Sub(last.Time))
+	if now.Time < last.Time {
+		pause = longest // the clock has gone back, and so does not say
+	}
 	if pause > usualPause && floor < b.floor.Percent(100-contract.TolerancePercent) {
 		b.log.NoteBlind(last, min(pause, plan.LongestContinuousLease)) // leases ran out at some time in it
-	} else if now.Era != last.Era && floor > 0 {
-		b.log.NoteBlind(last, min(elapsed+usualPause, plan.LongestContinuousLease)) // its length is a guess
+	} else if now.Era != last.Era && floor > 0 && longest-elapsed > time.Second {
+		b.log.NoteBlind(last, min(longest+time.Second, plan.LongestContinuousLease)) // the floor may have been noted for too short a time
 	}
 	if now.Era == last.Era {
 		elapsed = pause
 	}
-	b.closed = append(b.closed, b.log.Close(now)...)
+	b.closed = append(b.closed, b.log.Close(now, log)...)
 	b.closed = b.closed[max(len(b.closed)-mostMinutes, 0):]
 	b.log.NoteArmed(now.Time.Add(-elapsed), now, floor)
 	b.setbacks.note(last.Time.Sub(now.Time), log.Index)

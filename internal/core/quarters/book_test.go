@@ -41,6 +41,8 @@ type rig struct {
 	// now is the true time since noon, and ahead how far the cluster's is from that.
 	now, ahead time.Duration
 	leader     uint64
+	// heard are the other nodes' clocks, if the leader reads them.
+	heard []uint64
 }
 
 // newRig returns one whose homes have spoken of the product a minute before noon.
@@ -58,13 +60,16 @@ func newRig(t testing.TB, leader uint64, homes ...checkin.DeviceID) *rig {
 func (r *rig) entry(after time.Duration) {
 	r.now += after
 	stamp, before := ledger.Stamp{Term: r.leader, Leader: ledger.Reading{Clock: r.leader, At: unit.Instant(time.Hour + r.now)}}, r.ledger.Now
+	for _, clock := range r.heard {
+		stamp.Heard = append(stamp.Heard, ledger.Reading{Clock: clock, At: stamp.Leader.At})
+	}
 	r.ledger.Advance(stamp)
 	elapsed := r.log.Advance(r.log.Index+1, stamp, noon.Add(r.now+r.ahead), &before, &r.ledger.Now)
 	var floor unit.Watts
 	for _, share := range r.shares {
 		floor += share
 	}
-	r.book.Advance(&r.log, elapsed, floor, func(position int) unit.Watts { return r.shares[position] })
+	r.book.Advance(&r.log, elapsed, r.ledger.Now.Fast.Sub(before.Fast), floor, func(position int) unit.Watts { return r.shares[position] })
 	if d := r.book.TakeDeposit(r.log.Age); d.Data != nil {
 		r.archive = append(r.archive, d)
 	}

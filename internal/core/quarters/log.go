@@ -42,6 +42,7 @@ type LogReader struct {
 	query    LogQuery
 	times    *timeline.Map
 	disowned levels
+	parts    merger
 }
 
 // BeginLog returns a reader that has the minutes which are not yet in the history.
@@ -98,20 +99,13 @@ func (r *LogReader) add(m *measured.Minute) {
 		if !blind && s == (measured.Second{}) {
 			continue
 		}
-		s, tainted := r.disowned.owned(s, at)
 		// Each second has its own date, since the first of a minute may be from before its era began, or before the meter did.
-		if own := r.times.Locate(m.At(n)); blind || tainted || own.To > own.From.Add(sharp) || own.Best.Sub(at).Abs() > time.Second {
+		if own := r.times.Locate(m.At(n)); blind || own.To > own.From.Add(sharp) || own.Best.Sub(at).Abs() > time.Second {
 			r.doubt(at, at+1000)
 		}
-		if at < r.query.From || at >= r.query.To {
-			continue
+		if at >= r.query.From && at < r.query.To {
+			r.parts.put(r.log.Seconds, int((at-r.query.From)/1000), m.From.Era, s)
 		}
-		// Where two eras meet, both may have the second.
-		had := &r.log.Seconds[(at-r.query.From)/1000]
-		if s.Armed = max(s.Armed, had.Armed); s.Covered > had.Covered {
-			*had = s
-		}
-		had.Armed = s.Armed
 	}
 }
 
@@ -132,10 +126,22 @@ func (r *LogReader) addArmed(m *measured.Minute, first unit.UTC) {
 // Answer returns what has been gathered.
 func (r *LogReader) Answer() Log {
 	s := r.log.Seconds
-	for i := 1; i+1 < len(s); i++ { // rounding can leave a second between two minutes
-		if s[i] == (measured.Second{}) && s[i-1].Armed > 0 && s[i+1].Armed > 0 {
-			r.log.Unknown[i] = true
+	r.parts.finish(s, r.times.Timeline)
+	// Rounding can leave a second between two minutes, and a change of leader one more.
+	last := -1
+	for i := range s {
+		if s[i].Armed == 0 {
+			continue
 		}
+		for n := last + 1; last >= 0 && i-last <= 3 && n < i; n++ {
+			r.log.Unknown[n] = true
+		}
+		last = i
+	}
+	for i := range s {
+		var tainted bool
+		s[i], tainted = r.disowned.owned(s[i], r.query.From+1000*unit.UTC(i))
+		r.log.Unknown[i] = r.log.Unknown[i] || tainted
 	}
 	return r.log
 }
