@@ -30,6 +30,7 @@ type RegionTelemetry struct {
 
 	Activated    unit.Watts `json:"activated_w" doc:"The response."`
 	Estimated    bool       `json:"activated_estimated" doc:"A response is owed, so activated_w and power_w may be far out. They are scaled up from the homes that have just checked in, if any have. Otherwise they sum what each home last measured."`
+	Unknown      bool       `json:"activated_unknown,omitempty" doc:"A response is owed, and too few homes have checked in to say what it is. activated_w and power_w then have only what has been heard, and are no figures for a grid operator."`
 	ActivatedAge Seconds    `json:"activated_age_s"`
 
 	Power     unit.Watts `json:"power_w" doc:"The baseline plus the response."`

@@ -32,14 +32,16 @@ func telemetryCommand() *cobra.Command {
 func printTelemetry(t table, now api.Telemetry) {
 	t.row("REGION", "PRODUCT", "SOLD MW", "HELD", "POWER", "BASELINE", "AGE", "ACTIVATED", "AGE", "ENDURANCE")
 	for _, r := range now.Regions {
-		activated := megawatts(r.Activated)
-		if r.Estimated {
+		power, activated := megawatts(r.Power), megawatts(r.Activated)
+		if r.Unknown {
+			power, activated = "?", "?"
+		} else if r.Estimated {
 			activated = "about " + activated
 		}
 		if !r.Whole {
 			r.Region += " (NOT ALL HEARD)"
 		}
-		t.row(r.Region, r.Product, megawatts(r.Sold), megawatts(r.Held), megawatts(r.Power), megawatts(r.Baseline), fmt.Sprintf("%.0fs", r.BaselineAge),
+		t.row(r.Region, r.Product, megawatts(r.Sold), megawatts(r.Held), power, megawatts(r.Baseline), fmt.Sprintf("%.0fs", r.BaselineAge),
 			activated, fmt.Sprintf("%.0fs", r.ActivatedAge), r.Endurance.Duration().Round(time.Second))
 		if c := r.Continuous; c != nil {
 			if activated = "?"; c.Activated != nil {
@@ -116,7 +118,7 @@ func telemetryExportCommand() *cobra.Command {
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "wrote %d rows; %v of the period is not in the log\n", x.Rows, x.Unlogged.Round(time.Second))
 			if x.Estimated > 0 {
-				fmt.Fprintf(cmd.OutOrStdout(), "the powers in %d rows are marked as estimates, and may be far out: prearm settle --series gives an event's measured response\n", x.Estimated)
+				fmt.Fprintf(cmd.OutOrStdout(), "the powers in %d rows are marked as estimates, and may be far out or empty: prearm settle --series gives an event's measured response\n", x.Estimated)
 			}
 			return nil
 		},

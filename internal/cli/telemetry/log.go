@@ -50,9 +50,13 @@ func (l Log) Add(t api.Telemetry) error {
 		if r.Estimated || r.Activated != 0 || t.Hz == 0 {
 			estimated = 1
 		}
+		power, activated := fmt.Sprintf("%.6f", r.Power.MW()), fmt.Sprintf("%.6f", r.Activated.MW())
+		if r.Unknown {
+			power, activated = "", ""
+		}
 		// A line has a mark at each end, so one that a crash has torn is known, and spoils no other.
-		_, err = fmt.Fprintf(file, "\n%s,%s,%.6f,%s,%.6f,%.6f,%d,%.6f,%.2f,%d;", r.Product, t.Time.UTC().Format(timeLayout),
-			r.Power.MW(), hz, r.Baseline.MW(), r.Held.MW(), min(r.Held, 1), r.Activated.MW(), r.Endurance.Duration().Minutes(), estimated)
+		_, err = fmt.Fprintf(file, "\n%s,%s,%s,%s,%.6f,%.6f,%d,%s,%.2f,%d;", r.Product, t.Time.UTC().Format(timeLayout),
+			power, hz, r.Baseline.MW(), r.Held.MW(), min(r.Held, 1), activated, r.Endurance.Duration().Minutes(), estimated)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}

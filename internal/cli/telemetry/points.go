@@ -29,7 +29,7 @@ func Points(t api.Telemetry, regions []string) (points []iec104.Point) {
 			for i, figure := range figures {
 				p := iec104.Point{Address: uint32(1000*(n+1) + 10*product + i + 1), Invalid: !r.Whole}
 				if product == sold {
-					p.Value = float32(figure)
+					p.Value, p.Invalid = float32(figure), p.Invalid || r.Unknown && (i == powerFigure || i == activatedFigure)
 				}
 				points = append(points, p)
 			}
@@ -38,6 +38,9 @@ func Points(t api.Telemetry, regions []string) (points []iec104.Point) {
 	}
 	return append(points, iec104.Point{Address: 1, Value: float32(t.Hz), Invalid: t.Hz == 0})
 }
+
+// The places of the figures that need the response.
+const powerFigure, activatedFigure = 0, 2
 
 // firstContinuous is added to a continuous product's own number, which leaves room for more presets.
 const firstContinuous = 50

@@ -75,6 +75,26 @@ func TestAnExportMarksThePowersThatAreNotMeasured(t *testing.T) {
 	}
 }
 
+// O830.
+func TestAResponseThatIsNotKnownHasNoFigure(t *testing.T) {
+	log, r := Log(t.TempDir()), reading(0, "nordic-ffr", true)
+	r.Regions[0].Unknown = true
+	var got strings.Builder
+	x := Export{Region: "SE3", Product: "nordic-ffr", From: midnight, To: midnight.Add(time.Second)}
+	if log.Add(r) != nil || x.Write(&got, log) != nil || !strings.HasSuffix(got.String(), "\n20300110T000000.000,,49.750,-1.500000,2.000000,1,,1.50,1\r\n") {
+		t.Errorf("the export is %q", &got)
+	}
+	var invalid []float32
+	for _, p := range Points(r, []string{"SE3"}) {
+		if p.Invalid {
+			invalid = append(invalid, p.Value)
+		}
+	}
+	if !slices.Equal(invalid, []float32{-0.5, 1}) {
+		t.Errorf("the invalid points have %v, and not just the power and the response", invalid)
+	}
+}
+
 func TestOnlyTheProductThatIsSoldHasFigures(t *testing.T) {
 	points := Points(reading(0, "nordic-ffr", true), []string{"SE4", "SE3"})
 	unheard := slices.ContainsFunc(points, func(p iec104.Point) bool { return p.Invalid != (p.Address/1000 == 1) })

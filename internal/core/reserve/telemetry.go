@@ -11,6 +11,9 @@ import (
 	"prearm/protocol/unit"
 )
 
+// leastSampled is the fewest homes that can stand for a region. Fewer may all have been heard before they had followed.
+const leastSampled = 10
+
 // Telemetry returns a region's, from readings of all the shards.
 func Telemetry(region string, sold contract.Contract, owing settlement.Owing, readings []Reading, now unit.UTC) api.RegionTelemetry {
 	terms := sold.TermsOf(region)
@@ -33,8 +36,10 @@ func Telemetry(region string, sold contract.Contract, owing settlement.Owing, re
 	if owing.Owed[region] > 0 && now.Sub(owing.At) <= staleAfter {
 		endurance = max(endurance-now.Sub(owing.Crossing), 0)
 		t.Estimated = true // even with no sample, since most homes last checked in before the dip
-		if e := estimate(owing, sold, readings, now); e != nil {
+		if e := estimate(owing, sold, readings, now); e != nil && e.Sampled >= leastSampled {
 			t.Activated, t.ActivatedAge = e.Delivered, e.Age
+		} else { // the sum lacks some homes, until each has had its turn to check in
+			t.Unknown = now.Sub(max(owing.Crossing, owing.Since[region])) < terms.CheckIn*3/2
 		}
 	}
 	side := terms.Product.Side

@@ -32,8 +32,9 @@ function telemetryTable({ regions }) {
   return table(["Region", "<Product", `Sold, ${power.unit}`, "Held", "Baseline", "Activated", "As of", "Power", "Endurance", "Homes metered"], regions.map((r) => [
     link(r.region), r.product, power.text(r.sold_w),
     ...known(r.whole, [
-      power.text(r.held_w), power.text(r.baseline_w), el(`span.${r.activated_w ? "active" : "quiet"}`, r.activated_estimated && "≈ ", power.text(r.activated_w)),
-      `${duration(r.activated_age_s)} ago`, power.text(r.power_w), `≈ ${duration(r.endurance_s)}`, count(r.metered_devices),
+      power.text(r.held_w), power.text(r.baseline_w),
+      r.activated_unknown ? "?" : el(`span.${r.activated_w ? "active" : "quiet"}`, r.activated_estimated && "≈ ", power.text(r.activated_w)),
+      `${duration(r.activated_age_s)} ago`, r.activated_unknown ? "?" : power.text(r.power_w), `≈ ${duration(r.endurance_s)}`, count(r.metered_devices),
     ]),
   ]));
 }
