@@ -17,6 +17,7 @@ What a home gives between the dips, while it has not released, stays in the earl
 - **Placing is as it was.** A report is placed by where it began, and divided only when its records are made final. Counting a shard may be done without the points of power, so no status depends on them.
 - **No time is paid twice.** An event's allowance ends at the next crossing. We first added the usual 2 s to that, and the test of liars who close events in any order gained 1.6 s of their rating. So an honest home at its full rating, dated early, can lose that error.
 - **Closed statements.** Closing compares the times for which two statements pay a report, and no longer just its number. A revision from before the upgrade divides nothing.
+- **No part goes unseen.** A report is a `late` stray if any of its events was closed without it, and not only the first. It is listed with all of its energy.
 
 ## What a report does not say
 

@@ -15,8 +15,11 @@ import (
 func (r *Revision) divides() bool { return r.Stored == nil }
 
 // inherits reports whether a carried report is of an event that leaves the rest of it to this one.
-func (r *Revision) inherits(p *Placement) bool {
-	return r.divides() && r.carries(p) && slices.ContainsFunc(r.earlierDips(), func(d Dip) bool { return d.Event == p.Event })
+func (r *Revision) inherits(p *Placement) bool { return r.divides() && r.SharesIn(p) }
+
+// SharesIn reports whether a part of an earlier event's report was given in this one.
+func (r *Revision) SharesIn(p *Placement) bool {
+	return r.carries(p) && slices.ContainsFunc(r.earlierDips(), func(d Dip) bool { return d.Event == p.Event })
 }
 
 // earlierDips returns those of the events from which an activation can have run into this one.

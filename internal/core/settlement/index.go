@@ -96,10 +96,10 @@ func (r *Revision) place(placer *Placer, home checkin.DeviceID, reports []*filin
 	return placements, unplaced
 }
 
-// Holds reports whether the revision's statement has one of a home's reports. The placer must be of its surroundings and its cut.
+// Holds reports whether the revision's statement has one of a home's reports, or a part of it. The placer must be of its surroundings and its cut.
 func (r *Revision) Holds(placer *Placer, reports []*filing.Filed, one *filing.Filed) bool {
 	placements, _ := r.place(placer, one.Device, reports)
-	return slices.ContainsFunc(placements, func(p Placement) bool { return p.Filed == one && p.Event == r.Event.ID })
+	return slices.ContainsFunc(placements, func(p Placement) bool { return p.Filed == one && (p.Event == r.Event.ID || r.inherits(&p)) })
 }
 
 func (p *Placer) anyMayBeIn(placements []Placement, e Event) bool {
