@@ -202,13 +202,11 @@ func (d *Device) addRecords(now unit.Instant, q *checkin.Request) {
 		d.account(now)
 		d.continuous.trace.sent = 0
 	}
-	if q.AckOnly || d.inStorm() {
-		return
-	}
-	if !q.HasReports() {
+	routine := !q.AckOnly && !d.inStorm()
+	if !q.HasReports() && (routine || d.disk.failed(now)) {
 		d.addTallies(now, q)
 	}
-	if d.continuous != nil {
+	if routine && d.continuous != nil {
 		d.continuous.trace.addTo(q)
 	}
 }

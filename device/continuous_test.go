@@ -361,3 +361,53 @@ func TestAQuarterHoursTalliesAreRoundedOnlyOnce(t *testing.T) {
 		t.Errorf("20 W for 180 s came to %d W of a quarter-hour, in %d tallies", up, n)
 	}
 }
+
+// tallied returns the watts that some tallies gave upwards.
+func tallied(tallies []checkin.Tally) (up unit.Watts) {
+	for _, t := range tallies {
+		up += t.Up
+	}
+	return up
+}
+
+// H3105. The shell takes no checkpoints.
+func TestATallyIsWrittenWhenItsLeaseEnds(t *testing.T) {
+	r := newLineRig(plan.FCRN)
+	r.play(time.Minute, 49_920)
+	r.cut = true
+	r.play(3*time.Minute, 49_920)
+	if kept, given := tallied(r.stored().Tallies.List), tallied(r.UnsavedTallies()); kept != given || given < 140 {
+		t.Errorf("the disk has %d W of %d", kept, given)
+	}
+}
+
+// H3112.
+func TestAHomeWhoseDiskHasFailedStillSendsItsTallies(t *testing.T) {
+	for name, then := range map[string]func(*lineRig){
+		"in calm":         func(*lineRig) {},
+		"after a dip":     func(r *lineRig) { r.play(3*time.Second, 49_500) },
+		"after a restart": func(r *lineRig) { r.boot() },
+		"once the cluster has room": func(r *lineRig) {
+			r.play(3*time.Second, 49_500)
+			r.discards, r.requests = true, nil
+			if r.play(10*time.Minute, plan.Nominal); len(r.requests) > 60 {
+				t.Errorf("it sent %d requests in ten minutes", len(r.requests))
+			}
+			r.discards = false
+		},
+	} {
+		r := newLineRig(plan.FCRN)
+		r.play(time.Minute, 49_920)
+		r.diskDead = true
+		r.play(30*time.Second, 49_920)
+		then(r)
+		r.play(5*time.Minute, 49_920)
+		if saved, given := tallied(r.saved), tallied(r.Device.disk.Tallies.List); saved != given || given < 30 {
+			t.Errorf("%s: %d W of %d are saved", name, saved, given)
+		}
+		requests := len(r.requests)
+		if r.play(5*time.Minute, 49_920); len(r.requests) > requests || !r.request.AckOnly {
+			t.Errorf("%s: it went on to send %+v", name, r.request)
+		}
+	}
+}

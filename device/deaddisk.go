@@ -8,8 +8,8 @@ import (
 	"prearm/protocol/unit"
 )
 
-// A device sends nothing until its state is on disk. But if the disk has failed, the cluster is the only place where its reports
-// can last (promise 10). It then sends them from memory, in requests that ask for no plan. After a reboot that disk is an
+// A device sends nothing until its state is on disk. But if the disk has failed, the cluster is the only place where its reports and
+// tallies can last (promise 10). It then sends them from memory, in requests that ask for no plan. After a reboot that disk is an
 // old one, whose boot count and report numbers the nonce tells apart: see numbers.go.
 
 // diskTimeout is for how long a disk may finish no write before it counts as failed.
@@ -29,7 +29,7 @@ func (k *disk) takesNoPlan(now unit.Instant) bool { return k.failed(now) || k.la
 
 func (k *disk) lacksPlan() bool { return k.synced < k.earlier.replaced }
 
-// sendsFrom returns the time from which the disk lets a request go, or never if that needs a write or a report.
+// sendsFrom returns the time from which the disk lets a request go, or never if that needs a write, a report or a tally.
 func (d *Device) sendsFrom(now unit.Instant) unit.Instant {
 	k := &d.disk
 	if k.synced == k.changes {
@@ -37,7 +37,7 @@ func (d *Device) sendsFrom(now unit.Instant) unit.Instant {
 	}
 	k.failsAt = min(k.failsAt, now.Add(diskTimeout))
 	switch {
-	case len(k.Reports) == 0:
+	case len(k.Reports) == 0 && len(d.endedTallies()) == 0:
 		return never
 	case k.lacksPlan():
 		// It may not name its plan (promise 3). Naming the one before would free room that this one holds (promise 5).

@@ -25,7 +25,7 @@ const (
 
 // Tallies are the part of a [State] that accounts for continuous plans.
 type Tallies struct {
-	// List is oldest first. The last may still be growing, and is written down at each renewal.
+	// List is oldest first. The last may still be growing, and is written down at each renewal, at checkpoints, and when the lease ends.
 	List []checkin.Tally
 	// Saved is how many of the first are on three disks.
 	Saved int
@@ -128,7 +128,10 @@ func (d *Device) account(now unit.Instant) {
 			c.trace.add(second, &c.reading, c.plan.Watts)
 		}
 	}
-	l.at, l.running = max(l.at, now), l.running && now < c.expires
+	if l.at = max(l.at, now); l.running && now >= c.expires {
+		l.running = false
+		d.disk.changes++ // no renewal will write it down
+	}
 }
 
 // grow adds a time within one second to the running tally. It starts no write, or every home would write as a quarter-hour began.
@@ -159,24 +162,33 @@ func (d *Device) grow(from checkin.Moment, length time.Duration, measured bool) 
 	}
 }
 
-// addTallies gives a request the tallies that had ended by the device's last turn. Its id fixes that turn within
-// the period, so a fleet's tallies come evenly. They are never a reason to check in.
-func (d *Device) addTallies(now unit.Instant, q *checkin.Request) {
-	ts := &d.disk.Tallies
-	ended := ts.List[ts.Saved:]
+// endedTallies returns those that are not yet saved, and have stopped growing.
+func (d *Device) endedTallies() []checkin.Tally {
+	ended := d.UnsavedTallies()
 	if d.continuous != nil && d.continuous.ledger.running {
 		ended = ended[:len(ended)-1]
 	}
-	if len(ended) == 0 || !d.calendar.best.known() {
-		return
-	}
-	at, every := d.calendar.best.extrapolate(now).Time, unit.UTC(max(ts.Every, checkin.LeastTallyEvery).Milliseconds())
-	own := unit.UTC(uint64(d.config.ID) % uint64(every))
-	turn := at - (at+every-own)%every
-	if end := ended[0].End(); end <= turn || end > at.Add(time.Minute) { // the second is by a clock that has since gone back
+	return ended
+}
+
+// addTallies gives a request the tallies that had ended by the device's last turn. Its id fixes that turn within
+// the period, so a fleet's tallies come evenly. With a failed disk they cannot wait for it.
+func (d *Device) addTallies(now unit.Instant, q *checkin.Request) {
+	if ended := d.endedTallies(); len(ended) > 0 && (d.disk.failed(now) || d.turnHasCome(now, ended[0].End())) {
 		q.Tallies = ended[:min(len(ended), checkin.MaxTallies)]
 		d.exchange.talliesSent = uint8(len(q.Tallies))
 	}
+}
+
+// turnHasCome reports whether the device has had a turn since a tally's end.
+func (d *Device) turnHasCome(now unit.Instant, end unit.UTC) bool {
+	if !d.calendar.best.known() {
+		return false
+	}
+	at, every := d.calendar.best.extrapolate(now).Time, unit.UTC(max(d.disk.Tallies.Every, checkin.LeastTallyEvery).Milliseconds())
+	own := unit.UTC(uint64(d.config.ID) % uint64(every))
+	turn := at - (at+every-own)%every
+	return end <= turn || end > at.Add(time.Minute) // the second is by a clock that has since gone back
 }
 
 // hearOfTallies takes a reply's word on the request's tallies. The next renewal writes that down: to send one twice does no harm.
