@@ -106,7 +106,7 @@ func (a *agent) brief(now unit.Instant, s *steward) {
 		s.source = FromSelfConsumption
 		in.Wish, in.Wishes = a.member.share()
 	}
-	if s.order.Commanded && errors.Is(a.seen.refusal, errOverridden) {
+	if s.order.Commanded && (errors.Is(a.seen.refusal, errOverridden) || errors.Is(a.seen.refusal, errForeign)) {
 		s.leftUntil = now.Add(takenBackPause)
 	}
 	switch s.hindrance = nil; {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ type Battery struct {
 	hold setpoint.Hold
 	// untaken says that we have switched a setpoint on, and the inverter has yet to show our timer.
 	untaken bool
+	// powered are the writes by which the last command gave its power.
+	powered []Write
 
 	limits limits
 	fresh  sunspec.Freshness
@@ -85,6 +88,9 @@ func (b *Battery) shown(v *view) (s setpoint.Shown) {
 	}
 	if s.Timer > 0 {
 		s.Timer = max(s.Timer, b.hold.Timer())
+	}
+	if s.Enabled && s.Timer == 0 && !b.untaken {
+		s.Power = v.words(b.powered)
 	}
 	if v.err == nil {
 		b.hold.Note(s)
@@ -150,11 +156,19 @@ func (b *Battery) Hold(ctx context.Context, draw unit.Watts, revert time.Duratio
 			return err
 		}
 		b.untaken = b.untaken || !shown.Enabled
-		return v.write(writes, map[Quantity]float64{Draw: float64(draw), Timer: float64(seconds)})
+		quantities := map[Quantity]float64{Draw: float64(draw), Timer: float64(seconds)}
+		b.powered = slices.DeleteFunc(slices.Clone(writes), func(w Write) bool { return w.Set != Draw })
+		var power []uint16
+		for _, w := range b.powered {
+			words, _ := v.encode(w, quantities) // the write fails in the same way
+			power = append(power, words...)
+		}
+		b.hold.NotePower(power)
+		return v.write(writes, quantities)
 	})
 }
 
-// Release hands the battery back to its own controller, unless another has commanded it with a timer of its own.
+// Release hands the battery back to its own controller, unless another has commanded it.
 func (b *Battery) Release(context.Context) error {
 	return b.hold.NoteRelease(b.disableIf(func(_ *view, s setpoint.Shown) bool { return b.hold.MayEnd(s) }))
 }

@@ -224,3 +224,29 @@ func TestAnAlphaESSKeepsItsOwnReserve(t *testing.T) {
 		}
 	}
 }
+
+// H3113, and promise 7.
+func TestACommandWithNoTimerIsEndedOnlyIfItMayBeOurs(t *testing.T) {
+	for _, name := range Names() {
+		for _, owners := range []bool{false, true} {
+			m := hybrid()
+			b := m.battery(t, name)
+			if err := b.Hold(t.Context(), -1000, 9*time.Second); err != nil {
+				t.Fatal(err)
+			}
+			_, _ = b.Read(t.Context())
+			command := map[Quantity]float64{Draw: -1000, Timer: 0}
+			if owners {
+				command[Draw] = 2000
+			}
+			if err := b.look(func(v *view) error { return v.write(b.Map.Hold, command) }); err != nil {
+				t.Fatal(err)
+			}
+			before, _ := b.Read(t.Context())
+			err := errors.Join(b.Hold(t.Context(), -1000, 9*time.Second), b.Release(t.Context()))
+			if s, _ := b.Read(t.Context()); before.Replaced != owners || s.Held != owners || !errors.Is(err, driver.ErrTakenOver) {
+				t.Errorf("%s, the owner's (%v): it read %+v, and then %+v, after %v", name, owners, before, s, err)
+			}
+		}
+	}
+}

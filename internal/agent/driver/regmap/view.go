@@ -188,20 +188,37 @@ func (v *view) sum(registers []Register) (sum float64) {
 	return sum
 }
 
+// words returns what the registers of some writes hold now, or nil if the inverter does not show that.
+func (v *view) words(writes []Write) (words []uint16) {
+	aside := *v // a hand-back must not fail for this
+	for _, w := range writes {
+		b := aside.fetch(w.Register)
+		if aside.err != nil {
+			return nil
+		}
+		words = append(words, b.words[int(w.At)-b.at:][:w.format().words]...)
+	}
+	return words
+}
+
+func (v *view) encode(w Write, quantities map[Quantity]float64) ([]uint16, error) {
+	quantity := quantities[w.Set]
+	if w.Value != nil {
+		quantity = *w.Value
+	}
+	if w.PercentOf != nil { // that may have fallen since it was last read
+		whole := math.Abs(v.read(*w.PercentOf))
+		quantity = min(max(quantity, -whole), whole)
+	}
+	return w.encode(quantity/v.step(w.Register) + w.Zero)
+}
+
 // write works out every register before it writes any, and stops at the first error.
 func (v *view) write(writes []Write, quantities map[Quantity]float64) error {
 	var requests []block
 	for i, w := range writes {
-		quantity := quantities[w.Set]
-		if w.Value != nil {
-			quantity = *w.Value
-		}
-		if w.PercentOf != nil { // that may have fallen since it was last read
-			whole := math.Abs(v.read(*w.PercentOf))
-			quantity = min(max(quantity, -whole), whole)
-		}
 		at := int(v.model(w.Register).At) + int(w.At)
-		words, err := w.encode(quantity/v.step(w.Register) + w.Zero)
+		words, err := v.encode(w, quantities)
 		if err := cmp.Or(v.err, err); err != nil {
 			return err
 		}

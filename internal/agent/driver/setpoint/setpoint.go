@@ -6,6 +6,7 @@ package setpoint
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"prearm/internal/agent/belief"
@@ -22,6 +23,8 @@ type Shown struct {
 	Timer uint32
 	// RevertIn is how long until that ends it, or zero if no timer will.
 	RevertIn time.Duration
+	// Power is the registers that hold its power, or nil if they were not read. It matters only if RevertIn is zero.
+	Power []uint16
 }
 
 // A Hold is what a driver remembers of its commands.
@@ -33,6 +36,10 @@ type Hold struct {
 	shown bool
 	// released is when we last tried to disable it ourselves.
 	released time.Time
+	// timed says that the inverter has ever shown our timer running.
+	timed bool
+	// powers are those of our last two commands, and the last that was shown with our timer, which may have been clipped.
+	powers [3][]uint16
 }
 
 // Timer returns the seconds that the last command was given.
@@ -44,23 +51,40 @@ func (h *Hold) Running() bool { return time.Now().Before(h.ends) }
 // Owns reports whether a setpoint is ours.
 func (h *Hold) Owns(s Shown) bool { return s.Enabled && s.Timer == h.timer && h.timer != 0 }
 
-// Replaced reports whether another's has taken the place of ours.
-func (h *Hold) Replaced(s Shown) bool { return h.Running() && s.Enabled && !h.Owns(s) }
+// anothers reports whether a setpoint is surely not ours. With no timer it could be ours that has lost it, and so must never
+// be left (promise 7), unless our timer is known to work and the power is one that we did not ask for.
+func (h *Hold) anothers(s Shown) bool {
+	asked := s.Power == nil || slices.ContainsFunc(h.powers[:], func(ours []uint16) bool { return slices.Equal(ours, s.Power) })
+	return s.Enabled && !h.Owns(s) && (s.RevertIn > 0 || h.timed && !asked)
+}
 
-// MayEnd reports whether a release is to disable a setpoint. Another's is left, if it has a timer of its own.
-func (h *Hold) MayEnd(s Shown) bool { return s.RevertIn == 0 || h.Owns(s) }
+// Replaced reports whether another's has taken the place of ours.
+func (h *Hold) Replaced(s Shown) bool { return h.Running() && h.anothers(s) }
+
+// MayEnd reports whether a release is to disable a setpoint. Another's is left.
+func (h *Hold) MayEnd(s Shown) bool { return !h.anothers(s) }
+
+// NotePower takes a command's [Shown.Power], before it is written.
+func (h *Hold) NotePower(power []uint16) {
+	if !slices.Equal(power, h.powers[0]) {
+		h.powers[0], h.powers[1] = power, h.powers[0]
+	}
+}
 
 // Note takes each look at the registers.
 func (h *Hold) Note(s Shown) {
 	h.shown = h.shown || h.Owns(s) && time.Since(h.released) > MaxShowDelay
+	if h.Owns(s) && s.RevertIn > 0 {
+		h.timed, h.powers[2] = true, s.Power
+	}
 }
 
 // Begin comes between a look and a command, and returns the seconds for its timer. It allows no command over the
-// owner's cancel, or over a setpoint with another timer. It looks again before it gives up on either.
+// owner's cancel, or over another's setpoint. It looks again before it gives up on either.
 func (h *Hold) Begin(s Shown, again func() (Shown, error), revert time.Duration, release func() error) (uint32, error) {
 	switch s = belief.Confirm(s, h.takenOver, again); {
-	case h.Running() && s.Enabled && s.Timer == 0:
-		// This is another's command, or ours has lost its timer. It must be neither renewed nor left for ever.
+	case h.Running() && s.Enabled && s.Timer == 0 && !h.anothers(s):
+		// Ours may have lost its timer. It must be neither renewed nor left for ever.
 		if err := release(); err != nil {
 			return 0, err
 		}

@@ -16,7 +16,7 @@ import (
 type control struct{ points }
 
 func (c control) shown() setpoint.Shown {
-	s := setpoint.Shown{Enabled: c.points[ctlWSetEna] == enabled, Timer: modbus.Uint32(c.points[ctlWSetRvrtTms:])}
+	s := setpoint.Shown{Enabled: c.points[ctlWSetEna] == enabled, Timer: modbus.Uint32(c.points[ctlWSetRvrtTms:]), Power: c.points[ctlWSetEna+1 : ctlWSet+2]}
 	if remaining := modbus.Uint32(c.points[ctlWSetRvrtRem:]); s.Enabled && remaining != noUint32 && c.points[ctlWSetEnaRvrt] == disabled {
 		s.RevertIn = time.Duration(remaining) * time.Second
 	}
@@ -47,7 +47,7 @@ func (v *Inverter) readControl(l *layout) (control, error) {
 }
 
 // Hold makes the inverter draw the given power, until revert has passed. It looks first, and writes over neither
-// the owner's cancel nor a setpoint with another timer.
+// the owner's cancel nor another's setpoint.
 func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Duration) error {
 	return v.with(func(l *layout) error {
 		c, err := v.readControl(l)
@@ -74,11 +74,12 @@ func (v *Inverter) Hold(ctx context.Context, draw unit.Watts, revert time.Durati
 			return err
 		}
 		set := int32(min(max(math.Round(float64(-draw)/c.scale(ctlWSetSF)), -math.MaxInt32), math.MaxInt32))
+		v.hold.NotePower([]uint16{modeWatts, uint16(set >> 16), uint16(set)})
 		return v.link.Write(l.control+ctlWSetEna, enabled, modeWatts, uint16(set>>16), uint16(set))
 	})
 }
 
-// Release hands the inverter back to its own controller, unless another has commanded it with a timer of its own.
+// Release hands the inverter back to its own controller, unless another has commanded it.
 func (v *Inverter) Release(context.Context) error { return v.release(func(*layout, setpoint.Shown) {}) }
 
 // Recall is Release, and returns the draw and the timer if it found our setpoint in force. That takes a read more.
