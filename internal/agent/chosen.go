@@ -41,7 +41,7 @@ func (f folder) limits(inFile Limits) (Limits, error) {
 		if kept.Chosen.check() != nil { // a departure and a need go together
 			kept.Chosen.Departure, kept.Chosen.NeedKWh = inFile.Departure, inFile.NeedKWh
 		}
-		_ = f.writeJSON(limitsFile, kept) // or a choice would come back if the file were changed back
+		_ = f.keepChoice(limitsFile, kept) // or a choice would come back if the file were changed back
 	}
 	return kept.Chosen, nil
 }

@@ -168,10 +168,44 @@ func (f folder) writeJSON(name string, v any) error {
 // spareSuffix names the second copy of a file that [folder.rewrite] keeps.
 const spareSuffix = ".spare"
 
-// rewrite is write, for content of a fixed size. After the first two it needs no free block: it
+// oldSuffix names the copy that is about to become the spare.
+const oldSuffix = ".old"
+
+// choiceSize is what a file of the owner's choices is padded to, so that it never gives up its block.
+const choiceSize = 1 << 10
+
+func padded(text []byte) []byte { return fmt.Appendf(nil, "%-*s", choiceSize, text) }
+
+// reserve takes the room that keepChoice needs, while the disk has it. A failed disk does not stop an agent.
+func (f folder) reserve(name string) {
+	copies := []string{name + spareSuffix}
+	if info, err := os.Stat(f.path(name)); err != nil || info.Size() == 0 {
+		copies = append(copies, name+oldSuffix)
+	}
+	for _, name := range copies {
+		if info, err := os.Stat(f.path(name)); err != nil || info.Size() == 0 {
+			_ = os.WriteFile(f.path(name), padded(nil), 0o600)
+		}
+	}
+}
+
+// keepChoice saves what the owner has chosen, even on a full disk. If it cannot, it empties the file, which needs no room: an
+// earlier choice must not come back at a restart (promise 7).
+func (f folder) keepChoice(name string, choice any) error {
+	text, err := json.Marshal(choice)
+	if err == nil {
+		err = f.rewrite(name, padded(text))
+	}
+	if err != nil {
+		_ = f.write(name, nil)
+	}
+	return err
+}
+
+// rewrite is write, for content that does not grow. After the first two it needs no free block: it
 // overwrites a spare copy, which then changes places with the file.
 func (f folder) rewrite(name string, content []byte) error {
-	path, spare, old := f.path(name), f.path(name+spareSuffix), f.path(name+".old")
+	path, spare, old := f.path(name), f.path(name+spareSuffix), f.path(name+oldSuffix)
 	file, err := os.OpenFile(spare, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -181,8 +215,10 @@ func (f folder) rewrite(name string, content []byte) error {
 		return err
 	}
 	// If the old copy cannot be kept, the next write makes a new spare.
-	_ = os.Remove(old)
-	_ = os.Link(path, old)
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		_ = os.Remove(old)
+		_ = os.Link(path, old)
+	}
 	if err := errors.Join(os.Rename(spare, path), durable.SyncDir(durable.OS, string(f))); err != nil {
 		return err
 	}

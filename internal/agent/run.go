@@ -111,7 +111,7 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 		clock: clock.System{}, log: log.With("device", credential.Name), sensor: feed, udp: overUDP, meterCheck: &s.meterCheck,
 		saveOptOut: owners.setOptedOut, markHolding: dir.markHolding, markLate: dir.markLate, saveResponses: dir.saveResponses,
 		saveKept:   func(kept handshake.Kept) error { return dir.saveKept(credential, kept) },
-		saveLimits: func(l Limits) error { return owners.writeJSON(limitsFile, chosenLimits{l, c.Owner}) },
+		saveLimits: func(l Limits) error { return owners.keepChoice(limitsFile, chosenLimits{l, c.Owner}) },
 	}
 	if credential.Envelope.Side == plan.High {
 		w.log = w.log.With("side", plan.High)
@@ -131,7 +131,7 @@ func (s *site) add(c Config, withSensor bool, log *slog.Logger) error {
 		s.opened, w.save, w.saveShapes = append(s.opened, ring), ring.Save, dir.saveShapes
 	}
 
-	if credential.Kind == checkin.Battery {
+	if owners.reserve(limitsFile); credential.Kind == checkin.Battery {
 		w.steward = s.stewardOf(c, credential)
 	}
 	if s.household != nil && !start.second {

@@ -82,7 +82,8 @@ func readMessage(body io.Reader) (optimiser.Message, error) {
 
 // openDesk returns a desk with the schedule that the folder has. If that cannot be read there is none, until the optimiser sends the next.
 func (f folder) openDesk() *optimiser.Desk {
+	f.reserve(scheduleFile)
 	text, _ := os.ReadFile(f.path(scheduleFile))
 	saved, _ := optimiser.Decode(text)
-	return optimiser.NewDesk(saved, func(m optimiser.Message) error { return f.writeJSON(scheduleFile, m) })
+	return optimiser.NewDesk(saved, func(m optimiser.Message) error { return f.keepChoice(scheduleFile, m) })
 }

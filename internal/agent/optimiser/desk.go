@@ -16,6 +16,8 @@ const (
 	clockSlack = time.Minute
 	// A schedule that expires within shortLived is not worth a write to the disk. Some optimisers send one every few seconds.
 	shortLived = time.Minute
+	// diskPatience is how long a message waits to be written. Later ones do not wait again for the same write.
+	diskPatience = 2 * time.Second
 )
 
 // ErrStale says that a message is older than the last that was taken.
@@ -24,13 +26,25 @@ var ErrStale = errors.New("the message is stale")
 // ErrUnsaved says that a message was taken, but is not on disk.
 var ErrUnsaved = errors.New("done, but only until the agent restarts")
 
+var errDiskHangs = fmt.Errorf("the disk has not finished a write in %v", diskPatience)
+
 // A Desk keeps a battery's newest schedule.
 type Desk struct {
 	newest atomic.Pointer[order]
 	save   func(Message) error
-	// taking is a lock on changes to newest, and saving on the file and onDisk. A schedule acts before it waits for the disk, which may hang.
+	// taking is a lock on changes to newest and queued, and saving on the file and onDisk. A schedule acts before it waits for the disk, which may hang.
 	taking, saving chan struct{}
-	onDisk         *order
+	// onDisk is nil if a write has failed.
+	onDisk *order
+	// queued is the one write that has yet to begin, or nil.
+	queued *write
+}
+
+// A write saves the newest order as it stands by its turn.
+type write struct {
+	overdue time.Time
+	done    chan struct{}
+	err     error
 }
 
 // NewDesk takes the message that save last wrote, or the zero one.
@@ -77,7 +91,7 @@ func (d *Desk) Take(m Message, now unit.UTC) error {
 	if err != nil {
 		return err
 	}
-	if err := d.write(now); err != nil {
+	if err := d.keep(now); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnsaved, err)
 	}
 	return nil
@@ -99,20 +113,48 @@ func (d *Desk) replace(o *order, dated bool, now unit.UTC) error {
 	return nil
 }
 
-// write saves the newest order as it stands by its turn, unless a restart would find much the same without that.
-func (d *Desk) write(now unit.UTC) error {
+// keep has the newest order written on another goroutine, so that a disk that hangs never holds up the next message (promise 7).
+func (d *Desk) keep(now unit.UTC) error {
+	d.taking <- struct{}{}
+	if d.queued == nil {
+		d.queued = &write{overdue: time.Now().Add(diskPatience), done: make(chan struct{})}
+		go d.run(d.queued, now)
+	}
+	w := d.queued
+	<-d.taking
+	select {
+	case <-w.done:
+		return w.err
+	case <-time.After(time.Until(w.overdue)):
+		return errDiskHangs
+	}
+}
+
+func (d *Desk) run(w *write, now unit.UTC) {
 	d.saving <- struct{}{}
-	defer func() { <-d.saving }()
+	d.taking <- struct{}{}
+	d.queued = nil
+	<-d.taking
+	w.err = d.write(now)
+	<-d.saving
+	close(w.done)
+}
+
+// write saves the newest order, unless a restart would find much the same without that.
+func (d *Desk) write(now unit.UTC) error {
 	o, old := d.newest.Load(), d.onDisk
 	if o.Expires <= now.Add(shortLived) {
 		o = &order{issued: o.issued} // the last must not come back
 	}
-	if o.Expires == old.Expires && slices.Equal(o.Steps, old.Steps) {
+	if old != nil && o.Expires == old.Expires && slices.Equal(o.Steps, old.Steps) {
 		return nil
 	}
 	err := d.save(o.message())
-	if err == nil {
-		d.onDisk = o
+	if d.onDisk = o; err != nil {
+		d.onDisk = nil
+		if len(o.Steps) > 0 { // a cancel is short, and keeps every older schedule from coming back
+			_ = d.save(order{issued: o.issued}.message())
+		}
 	}
 	return err
 }

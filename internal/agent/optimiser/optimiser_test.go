@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"prearm/protocol/unit"
@@ -139,6 +140,32 @@ func TestARestartBringsNoOldScheduleBack(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	s.want(t, now, 3)
+}
+
+// R4001. A link takes its messages one after another.
+func TestADiskThatHangsHoldsUpNoLaterMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, mended, began := new(shelf), make(chan struct{}), time.Now()
+		s.Desk = NewDesk(s.saved, func(m Message) error {
+			<-mended
+			s.saved, s.writes = m, s.writes+1
+			return nil
+		})
+		for draw := 1; draw <= 100; draw++ {
+			if err := s.send(oneStep(noon, time.Hour, draw), noon); !errors.Is(err, ErrUnsaved) {
+				t.Fatalf("got %v", err)
+			}
+			s.want(t, noon, unit.Watts(draw))
+		}
+		if took := time.Since(began); took > 2*diskPatience {
+			t.Errorf("they took %v", took)
+		}
+		close(mended)
+		synctest.Wait()
+		if s.restart().want(t, noon, 100); s.writes != 2 {
+			t.Errorf("the mended disk was written %d times", s.writes)
+		}
+	})
 }
 
 func BenchmarkTakeTheLongest(b *testing.B) {
