@@ -11,7 +11,7 @@ import (
 // holding returns what this agent's device holds, as far as the owner allows it (promise 7).
 func (a *agent) holding(now unit.Instant) battery.Holding {
 	h := battery.HoldingOf(a.device, a.lent(), now)
-	if !a.limits.Continuous {
+	if !a.limits.Continuous || a.unproved.line != "" {
 		h.Continuous = battery.Symmetric{}
 	}
 	return h
@@ -55,6 +55,8 @@ func (a *agent) continuousStatus(now unit.Instant) *Continuous {
 	switch {
 	case !a.limits.Continuous:
 		c.Note = "you have not allowed it: see your limits"
+	case a.unproved.line != "":
+		c.Note = "the battery cannot serve it, since " + a.unproved.line
 	case !a.order.Commanded:
 		c.Note = "the agent must be commanding the battery, by a schedule or by self-consumption"
 	case a.slow.full > product.Terms().FullWithin:

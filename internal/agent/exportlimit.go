@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -239,8 +238,6 @@ type withinExport struct {
 	meter *regmap.Meter
 	held  bool
 }
-
-func (c *ExportConfig) meter() *regmap.MeterConfig { return cmp.Or(c, &ExportConfig{}).Meter }
 
 // openMeter returns the site's meter, or nil if it has none.
 func openMeter(c *regmap.MeterConfig) *regmap.Meter {

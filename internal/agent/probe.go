@@ -15,6 +15,7 @@ import (
 	"prearm/internal/agent/driver"
 	"prearm/internal/agent/driver/sunspec"
 	"prearm/internal/sys/clock"
+	"prearm/protocol/checkin"
 	"prearm/protocol/plan"
 	"prearm/protocol/unit"
 )
@@ -57,6 +58,12 @@ type Findings struct {
 	StepsBack bool `json:"steps_back,omitempty"`
 	// ShowsStatus says that a SunSpec inverter fills in its status points, so that zeros there mean that it is off.
 	ShowsStatus bool `json:"shows_status,omitempty"`
+	// ShowsState says the same of the point in which it says that it is running.
+	ShowsState bool `json:"shows_state,omitempty"`
+	// Back is what a battery did the other way. It is nil if that could not be tried, and earlier releases leave it out.
+	Back *BackFindings `json:"back,omitempty"`
+	// ToReverse is ToFull for a response that began on the other side of zero, or zero if none was tried.
+	ToReverse api.Seconds `json:"to_reverse_s,omitempty"`
 
 	// StartsWithin and FullWithin are the verdict's times from a crossing, for the installer to see.
 	StartsWithin api.Seconds `json:"starts_within_s"`
@@ -72,7 +79,7 @@ func (f *Findings) refuse(format string, args ...any) {
 	f.Refusals = append(f.Refusals, fmt.Sprintf(format, args...))
 }
 
-// Probe tests the sensor, and holds the equipment at full response for about 5 s. It saves the
+// Probe tests the sensor, and holds the equipment at full response for about 5 s. A battery is then run the other way. It saves the
 // findings for Run. An error means that the test could not be made; unfit equipment gives Refusals
 // instead.
 func Probe(ctx context.Context, c Config) (Findings, error) {
@@ -114,12 +121,15 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 	if side == plan.High {
 		tried = newSharedBattery(equipment, &steward{}).seenBy(side)
 	}
-	meter := openMeter(limit.meter())
+	meter := openMeter(c.siteMeter())
 	if meter != nil {
 		defer meter.Close()
 	}
 	if limit != nil {
 		tried = &withinExport{Equipment: tried, ExportConfig: limit, meter: meter}
+	}
+	if credential.Kind == checkin.Battery {
+		tried = c.withinOtherLimit(ctx, tried, equipment, side, meter)
 	}
 	// The probe of the battery's other side may have only just let go.
 	if c.Down != nil && !clock.Sleep(ctx, min(time.Until(c.lastOnEither(folder.handedBack).Add(resumeTimeout)), resumeTimeout)) {
@@ -130,7 +140,7 @@ func Probe(ctx context.Context, c Config) (Findings, error) {
 		return Findings{}, err
 	}
 	if inverter, is := equipment.(*sunspec.Inverter); is {
-		f.ShowsStatus = inverter.ShowsStatus()
+		f.ShowsStatus, f.ShowsState = inverter.ShowsStatus(), inverter.ShowsState()
 	}
 	if f.shared = c.Down != nil; f.shared {
 		f.judgeSpeed()

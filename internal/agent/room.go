@@ -35,6 +35,12 @@ func (a *agent) room(ratings [plan.High + 1]unit.Watts) (r battery.Room) {
 			most = min(most, *inverter[side])
 		}
 		firm := most
+		if takes := a.unproved.takes; takes != nil && plan.Side(side) == other {
+			// It may take more from panels, which is for its owner to try, unless a line has to go on top.
+			if firm = min(firm, *takes); a.reserved > 0 {
+				most = firm
+			}
+		}
 		if t := taps[side]; t != nil {
 			sure, now := t.room()
 			firm, most = min(firm, sure), min(most, now)

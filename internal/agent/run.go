@@ -190,8 +190,8 @@ func (s *site) equip(c Config, credential api.Credential, probed *Findings, with
 		return nil, err
 	}
 	s.opened = append(s.opened, e)
-	if inverter, is := e.(*sunspec.Inverter); is && probed.ShowsStatus {
-		inverter.ExpectStatus()
+	if inverter, is := e.(*sunspec.Inverter); is {
+		inverter.Expect(probed.ShowsStatus, probed.ShowsState)
 	}
 	if withSensor {
 		if s.sensor, err = c.sensorBeside(e); err != nil {
@@ -228,7 +228,7 @@ func (c Config) setup() (setup, *Findings, error) {
 		credential: credential, optedOut: owners.optedOut(), responses: responseLog{list: dir.responses(), side: credential.Envelope.Side}, thermometer: c.hasThermometer(),
 		seed: rand.Uint64(), actuation: probed.actuation(), meterLag: probed.ToFull.Duration(), stepsBack: probed.StepsBack, stands: probed.Stands.Duration(), probedRead: probed.longestRead(),
 		lastHeld: c.lastOnEither(folder.lastHeld), handedBack: c.lastOnEither(folder.handedBack), short: dir.shortfall(),
-		slow: probed.slowness(), sensorLag: probed.sensorLag(),
+		slow: probed.slowness(), sensorLag: probed.sensorLag(), unproved: probed.unproved(),
 		triesCars: c.Charger != nil, justProbed: time.Since(dir.touched(probeFile)).Abs() < probedCarLife,
 	}
 	s.limits, s.limitsFault = owners.limits(c.Owner)

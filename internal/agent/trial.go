@@ -24,6 +24,8 @@ type trial struct {
 	screen    belief.Screen
 	baseline  unit.Watts
 	start     time.Time
+	// mayGive is the most that the limits let it export.
+	mayGive unit.Watts
 	// gave is how far the last reading was under the baseline.
 	gave unit.Watts
 }
@@ -36,7 +38,7 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	}
 	room, why := limits.apply(state, limitInputs{kind: enrolled.Kind, rating: enrolled.Rating, baseline: state.Draw, wall: time.Now()})
 	busy := [...]string{plan.Low: "charging", plan.High: "discharging"}[state.Side]
-	t.baseline = state.Draw
+	t.baseline, t.mayGive = state.Draw, -room.Least
 	t.Asked = min(state.Draw-room.Least, enrolled.Rating)
 	switch {
 	case state.Held:
@@ -66,7 +68,10 @@ func (t *trial) run(ctx context.Context, enrolled api.Applicant, limits Limits) 
 	if err := t.riseAgain(ctx); err != nil || len(t.Refusals) > 0 || t.Switched {
 		return err
 	}
-	return t.turn(ctx)
+	if err := t.turn(ctx); err != nil {
+		return err
+	}
+	return t.goBack(ctx, enrolled.Rating, limits.roomBack(state, enrolled))
 }
 
 // firstState waits for the equipment to answer, and for a load to draw power:

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"prearm/internal/agent/driver/sunspec"
 	"prearm/protocol/unit"
 )
 
@@ -19,6 +20,8 @@ type limits struct {
 	unfit                 bool
 	// showsControls says that model 123 has been seen filled in. Some inverters leave it at zero, which then is no disconnection.
 	showsControls bool
+	// state and charging are St and ChaSt.
+	state, charging sunspec.Status
 }
 
 // The SunSpec models of the 100 series. Any map that commands the last is bounded by them all.
@@ -49,7 +52,7 @@ func (b *Battery) readLimits(v *view) limits {
 	}
 	l := limits{discharge: b.least(v, b.Map.MaxExport), charge: b.least(v, b.Map.MaxImport), output: math.Inf(1), floorPercent: max(b.Map.StopsAtPercent, b.Map.floor(v))}
 	if slices.Contains(b.Map.Held.Model, modelStorage) {
-		l.showsControls = b.limits.showsControls
+		l.showsControls, l.state, l.charging = b.limits.showsControls, b.limits.state, b.limits.charging
 		l.readSunSpec(v)
 	}
 	for _, fault := range b.Map.Faults {
@@ -125,8 +128,8 @@ func (b *Battery) least(v *view, signs Signs) float64 {
 
 func (l *limits) readSunSpec(v *view) {
 	const (
-		off, shuttingDown, fault         = 1, 6, 7    // St
-		batteryOff, empty, full, testing = 1, 2, 5, 7 // ChaSt
+		tracking, throttled                         = 4, 5          // St
+		empty, discharging, charging, full, holding = 2, 3, 4, 5, 6 // ChaSt
 	)
 	l.discharge = min(l.discharge, v.least(point(modelStorage, 2, 18)), v.rating(25)) // WChaMax, MaxDisChaRte
 	l.charge = min(l.charge, v.least(point(modelStorage, 2, 18)), v.rating(23))       // WChaMax, MaxChaRte
@@ -140,17 +143,23 @@ func (l *limits) readSunSpec(v *view) {
 		}
 		l.output *= percent / 100
 	}
-	battery := v.readOr(point(modelStorage, 11), 0)
+	battery := v.status(point(modelStorage, 11))
 	switch battery {
 	case empty:
 		l.discharge = 0
 	case full:
 		l.charge = 0
 	}
-	state := v.least(Register{Model: []uint16{101, 102, 103}, At: 38}, Register{Model: []uint16{111, 112, 113}, At: 48})
+	state := v.status(Register{Model: []uint16{101, 102, 103}, At: 38}, Register{Model: []uint16{111, 112, 113}, At: 48})
 	connected := v.readOr(point(modelControls, 4), 1) != 0                                      // Conn
 	l.showsControls = l.showsControls || connected || v.readOr(point(modelControls, 5), 0) != 0 // WMaxLimPct
-	l.unfit = state == off || state == shuttingDown || state == fault || battery == batteryOff || battery == testing || l.showsControls && !connected
+	runs, ready := l.state.Is(state, tracking, throttled), l.charging.Is(battery, empty, discharging, charging, full, holding)
+	l.unfit = !runs || !ready || l.showsControls && !connected
+}
+
+// status reads a [sunspec.Status] from whichever of some points the inverter has.
+func (v *view) status(points ...Register) uint16 {
+	return uint16(min(v.least(points...), math.MaxUint16))
 }
 
 // rating reads a figure of the nameplate. No battery is built for 0 W, so that is one which was left blank.

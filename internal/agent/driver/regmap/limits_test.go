@@ -250,3 +250,22 @@ func TestACommandWithNoTimerIsEndedOnlyIfItMayBeOurs(t *testing.T) {
 		}
 	}
 }
+
+// P3604. The values are those of the published models.
+func TestOnlyAnInverterThatSaysItIsRunningIsFit(t *testing.T) {
+	for point, good := range map[[2]uint16][]uint16{{103, 38}: {4, 5}, {124, 11}: {2, 3, 4, 5, 6}} {
+		for _, value := range []uint16{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 99, 0xffff} {
+			synctest.Test(t, func(t *testing.T) {
+				m := hybrid()
+				b := m.battery(t, "sunspec-124")
+				m.set(points{point: 4})
+				_, _ = b.Read(t.Context())
+				m.set(points{point: value})
+				time.Sleep(sunspec.LimitsLife)
+				if _, err := b.Read(t.Context()); (err == nil) != (slices.Contains(good, value) || value == 0xffff) {
+					t.Errorf("with %d in %v it gets %v", value, point, err)
+				}
+			})
+		}
+	}
+}
