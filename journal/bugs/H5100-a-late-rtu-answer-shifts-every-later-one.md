@@ -1,6 +1,6 @@
 # H5100: one late answer on a serial line shifts every later one
 
-- **Status.** Open.
+- **Status.** Mended.
 - **Found by** a tester of the clients and connectors.
 - **Symptom.** A site exported 6,680 W against a limit of 3,680 W, in a dip 27 s after one answer of its meter was late. The page said that the site was metered, and named no fault.
 - **Steps.**
@@ -14,5 +14,8 @@
   Nothing empties the port before a request, so each from then on gets the answer before its own. Answers of one length never raise an error. So the site's power reads as 50 W, which is the frequency.
   `belief.Confirm` hides that until the true power moves by 200 W. By reading, self-consumption would then run the battery to its limit.
   It takes a unit or a converter that keeps a request which came while it was busy. `rtuovertcp://` has the same flaw.
-- **Proposed fix.** Throw away whatever has arrived before each RTU request. After a timeout, also distrust the next answer unless the line is silent after it.
-- **Test.** `modbus.TestOneLateAnswerOnASerialLineShiftsNoLaterOne` is expected to fail.
+- **Fix.** The line counts the answers that each unit may still owe over RTU. While it owes any, its next answer is not believed: `line.use` waits for the rest, hangs up, which empties the port, and asks again.
+  The wait is twice the slowest answer so far for each that is owed, and at most 0.4 s.
+- **Cost.** After a failed RTU request, that unit's next is sent twice, with that wait between. The first copy goes at once, so a command is no later.
+- **What remains.** A unit that is far slower than ever before in two answers running, the second of which still outlasts the wait.
+- **Test.** `modbus.TestOneLateAnswerOnASerialLineShiftsNoLaterOne`.

@@ -90,3 +90,23 @@ func TestASerialPortIsOneLineUnderAnyOfItsPaths(t *testing.T) {
 		t.Errorf("%s is not %s", a.Line(), b.Line())
 	}
 }
+
+// H5101. Its next request may take the lock before its neighbour's, which has been waiting.
+func TestASilentUnitNeverHoldsTheLineTwiceRunning(t *testing.T) {
+	sound, silent := openUnits(t, func(_ int, q []byte) []byte {
+		if q[0] == 2 {
+			return nil
+		}
+		return []byte{q[0], q[1], 2, 0, 0}
+	})
+	_, _ = sound.Read(Holding, 0, 1)
+	_, _ = silent.Read(Holding, 0, 1)
+	sound.line.heard[1], sound.line.yields[2] = time.Now(), sound.line.yields[2].Add(time.Minute) // however slow this machine is
+	if _, err := silent.Read(Holding, 0, 1); !errors.Is(err, errDead) {
+		t.Errorf("its second try got %v", err)
+	}
+	clear(sound.line.heard)
+	if _, err := silent.Read(Holding, 0, 1); errors.Is(err, errDead) {
+		t.Error("it gives way to nobody")
+	}
+}

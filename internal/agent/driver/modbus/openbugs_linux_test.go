@@ -55,23 +55,17 @@ func serveOneLateAnswer(t *testing.T) (url string) {
 
 // Promise 7. An RTU answer does not name its request.
 func TestOneLateAnswerOnASerialLineShiftsNoLaterOne(t *testing.T) {
-	if known.Bug(t, "H5100", "got the answer for register") {
-		return
-	}
 	link, _ := NewLink(Address{URL: serveOneLateAnswer(t)})
 	defer link.Close()
 	for address := range uint16(6) {
-		if r, err := link.Read(Input, address, 1); address > 1 && err == nil && r[0] != address {
-			t.Errorf("register %d got the answer for register %d", address, r[0])
+		if r, err := link.Read(Input, address, 1); address > 0 && (err != nil || r[0] != address) {
+			t.Errorf("register %d got %v, %v", address, r, err)
 		}
 	}
 }
 
 // Promise 1. A command takes about four requests, and the units take turns.
 func TestAUnitThatFallsSilentMakesNoOtherLate(t *testing.T) {
-	if known.Bug(t, "H5101", "the sound unit's command took") {
-		return
-	}
 	sound, silent := openUnits(t, func(_ int, q []byte) []byte {
 		if q[0] == 2 {
 			return nil
