@@ -1,6 +1,6 @@
 # L5202: a price that is set during a backup is backdated
 
-- **Status.** Open
+- **Status.** Mended
 - **Found by** a tester of the operator's tools, at 0dd0e39b, on five real nodes with no fault.
 - **Symptom.** A region had earned 25.26 EUR. Its price and the cut were changed while a backup was being downloaded. Once that backup was restored, the time before it was paid at the new price, which gave 0.00 EUR. It showed in 2 runs of 2. With the change just before the backup, the revenue was kept.
   Booking tomorrow's block does it too. A block that had ended, and differed from the standing contract only in its price, was lost: 122.53 EUR became 25.30, and a second run was alike.
@@ -13,5 +13,6 @@
 
   For the block, book one of 20 s with the standing share and a higher price in step 1, and one for tomorrow in step 2.
 - **Cause.** A backup copies the fleet group first and the fleet config last. `State.adopt` gives the ledger the newer schedule as of `Rollout.Since`, or the ledger's last entry if that is later. `Contract.Equal` heeds no price and no cut, so those begin no rollout. The new schedule then counts from the last change of the contract, which may be months before the backup, and the blocks that it no longer has count as dropped then. That time is not marked as forgotten. By reading, a loss in the fleet group that adopts a newer config does the same.
-- **Proposed fix.** Date the adopted schedule no earlier than the last entry of the log that adopts it. Until then the ledger is known to be right.
-- **Test.** `fleet.TestAPriceThatIsSetDuringABackupIsNotBackdated`, marked as expected to fail.
+- **Fix.** `State.adopt` dates the newer schedule no earlier than the log's last whole entry. From there on the time is forgotten, and says so.
+- **Test.** `fleet.TestAPriceThatIsSetDuringABackupIsNotBackdated`.
+- **Cost.** None. A backup of format 4 is first restored by the bridge, which has the old rule.

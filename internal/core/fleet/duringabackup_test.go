@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"prearm/internal/sys/known"
 	"prearm/protocol/contract"
 )
 
@@ -20,9 +19,6 @@ func (g *group) restoredAcross(change func()) *group {
 }
 
 func TestABookingDuringABackupLeavesItThePastContinuousSales(t *testing.T) {
-	if known.Bug(t, "L5200", "the restored books have 0") {
-		return
-	}
 	l := newLender(t)
 	l.books(continuousSale("north", time.Hour, 2*time.Hour, 1000))
 	l.doAt(3*time.Hour, Command{})
@@ -34,12 +30,12 @@ func TestABookingDuringABackupLeavesItThePastContinuousSales(t *testing.T) {
 	if had, has := count(l.group), count(restored); had != 1 || has != had {
 		t.Errorf("%d sales had ended before the backup, and the restored books have %d", had, has)
 	}
+	if has := count(l.restoredAcross(func() {})); has != 1 {
+		t.Errorf("with no booking in the backup, the restored books have %d sales", has)
+	}
 }
 
 func TestAPriceThatIsSetDuringABackupIsNotBackdated(t *testing.T) {
-	if known.Bug(t, "L5202", "the restored books have 1 EUR") {
-		return
-	}
 	priced := func(price contract.Price) Command {
 		c := sold(contract.Static, 1000, 100)
 		c.Prices = map[string]contract.Price{"north": price}
