@@ -111,7 +111,7 @@ Once a sale has settled, ten minutes of calm ask for no acknowledgement, and the
 
 **Found on the way.** A gateway keeps replies of up to 63 bytes, and learnt nothing from a longer one, not even its number. That was rare, but a continuous plan adds about 20 bytes to every renewal. It now keeps the number, and the shard repeats the reply.
 
-**What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A lease with nothing at stake never lapses, and the takers' rules all count on that, so this is [a limit](../docs/limits.md#when-homes-cannot-be-heard).
+**What it lacks.** A dead shard's room is freed only by a lapse of its share for dips, so a fleet that sells nothing else waits for the shard. A lease with nothing at stake never lapses, and the takers' rules all count on that, so this is [a limit](../docs/known-issues.md#after-faults).
 
 **Not yet measured.**
 

@@ -57,7 +57,7 @@ The same commands were played once with `continental-fcr`, and the battery gave 
 
 ## What is left
 
-**Neither cluster knows of the other's bookings.** That is [a limit](../docs/limits.md#when-the-contract-changes). The trial left three faults as known issues, and a small test of each then showed more than the trial had.
+**Neither cluster knows of the other's bookings.** That is [a limit](../docs/known-issues.md#when-the-contract-changes). The trial left three faults as known issues, and a small test of each then showed more than the trial had.
 
 | fault | what the test showed | cure | test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # V2220: a car's turn ended just before a cut, and spent the surplus
 
-Fixed for shards with no batteries. That nothing replaces a load which stops in a cut is a [limit](../../docs/limits.md#when-homes-cannot-be-heard).
+Fixed for shards with no batteries. That nothing replaces a load which stops in a cut is a [limit](../../docs/known-issues.md#too-much-power).
 
 - **Found by** `TestCutOffLoadsWhoseDrawHasRisenKeepUnderTheCeiling`, under order 1, at 029163f4.
 - **Symptom.** The dip got 92.7% of the contract, where the test asks for 97% less one car, or 93.3%. The checker found no promise broken.
