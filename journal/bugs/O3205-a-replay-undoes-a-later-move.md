@@ -1,7 +1,7 @@
-# O3205, R4008: the replay after a restore had the last word over a later move
+# O3205, R4008, N5301: the replay after a restore had the last word over a later move
 
 - **Status.** Mended.
-- **Who found it.** A tester of the operator's tools (O3205), and a tester of its leads (R4008), on real processes.
+- **Who found it.** A tester of the operator's tools (O3205), a tester of its leads (R4008), and a tester of the fix (N5301), on real processes.
 
 ## How it showed
 
@@ -25,9 +25,13 @@ The proposed fix for R4008 was to cut the itinerary after the leg. We did not ta
 
 A leg whose region has not been added again no longer holds up the operator's move.
 
+The first fix took a home that had been moved by hand to be at its goal (N5301). But a second move, made while the first was under way and after the copy was read, waited for the legs, and was dropped with them.
+So legs now give way to the goal wherever the home is not yet in it.
+
 ## Test
 
 `TestTheOperatorsMoveOutlastsTheReplayOfForgottenOnes` moves two homes to each of four regions, before the replay and during it. Each must end there, and its record must be right or say that it is not known.
+`TestADeviceEndsWhereTheOperatorLastSentIt` makes two moves, in every order with the reading of the copy and the home's arrivals.
 
 ## Cost
 

@@ -123,10 +123,10 @@ func (own *Itinerary) giveWay(t topology.Topology, at shard.ID) {
 	}
 	switch {
 	case own.Goal.Region == "" || !slices.ContainsFunc(own.Legs, holdsUp):
-	case moved:
-		own.Legs = nil
 	case !isIn(t, own.Goal.Region, at):
 		own.Legs, own.Begun = []Leg{own.Goal}, false
+	case moved:
+		own.Legs = nil
 	}
 }
 
