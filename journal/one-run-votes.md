@@ -46,11 +46,11 @@ All of these fell to an argument.
 
 - 9 bytes in a probe, 8 in a call of appends, and 45 in any other call between replicas. A reading of the clock for each proposal, and two for each append.
 - A pause of over 1.1 s ends the node's leaderships, and costs a round trip. After lost time, a seat that it led is often refilled, and `seat_diverged` says so.
-- **If two of a group's nodes fail while a third is paused, the group now waits** for one of them, or for `cluster decide`. So it does if a witness of its pledge restarts meanwhile, or if two machines lose time together while a third is down. Each is the very history in which a snapshot loses data.
+- **If a group is left with three nodes while one of those is paused, it now waits** for a fourth, or for `cluster decide` ([N5300](bugs/N5300-a-pause-beside-two-failures-stops-a-group.md)). So it does if a witness of its pledge restarts meanwhile, or if two machines lose time together while a third is down. Each is the very history in which a snapshot loses data.
 
 ## Not covered
 
 - Two machines whose services both restart by themselves replace each other in turn, until one is disabled. Each start takes a census, so that costs no more than a node that keeps crashing.
 - A *running* machine that is cloned with its notes, while two peers are cut off from the clone. For the clone's side that is a crash as two nodes die, and for the other side nothing has happened.
 - Lost time shows only against a peer that has not rebooted since the snapshot. We take a machine to need over a second to be put back. A leap is safe for one old memory at a time, and lost time for two. We tried no real hypervisor.
-- If the wall clock goes back between two starts, and the only peer that heard of the first is away throughout the second's census, the second stops when that peer returns. Its next start mends that.
+- If the wall clock goes back between two starts, and the only peer that heard of the first is away throughout the second's census, the second stops when that peer returns. Its next start mends that ([N5302](bugs/N5302-word-of-ended-processes-stops-their-nodes.md)).

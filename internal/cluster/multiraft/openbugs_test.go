@@ -149,3 +149,39 @@ func TestACleanStopIsAsSafeAsACrash(t *testing.T) {
 		}
 	})
 }
+
+// Line 52. Node 1 has long been down, and node 2 dies while node 5 stands still for three seconds.
+func TestAPauseIsAsSafeAsACrash(t *testing.T) {
+	if known.Bug(t, "N5300", "three sound nodes save nothing") {
+		return
+	}
+	inCluster(t, roomy, func(c *cluster) {
+		c.settle()
+		c.kill(1)
+		c.mustSave(5, 1)
+		time.Sleep(5 * time.Second)
+		c.kill(2)
+		c.node(5).clock.slept.Add(int64(3 * time.Second))
+		if !c.save(3, 10*time.Second) {
+			t.Error("three sound nodes save nothing")
+		}
+	})
+}
+
+// All five lose power, and start with their clocks an hour back. A sixth that was away then tells of their last processes.
+func TestWordOfAnEndedProcessStopsNoNode(t *testing.T) {
+	if known.Bug(t, "N5302", "a later process of this node") {
+		return
+	}
+	inCluster(t, roomy, func(c *cluster) {
+		c.settle()
+		ended := c.node(1).Replica(group).lineup()
+		c.kill(everyone...)
+		c.wrongWall = -time.Hour
+		c.start(everyone...)
+		c.settle()
+		if err := c.node(1).hearOf(ended[:]...); err != nil {
+			t.Errorf("the only process of node 1 has stopped: %v", err)
+		}
+	})
+}
