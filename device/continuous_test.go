@@ -21,6 +21,7 @@ type lineRig struct {
 	grant   checkin.ContinuousGrant
 	// offset is the cluster's time at the rig's zero.
 	offset        unit.UTC
+	era           checkin.Era
 	mark          uint32
 	cut, discards bool
 
@@ -53,7 +54,7 @@ func (r *lineRig) play(d time.Duration, f unit.Millihertz) {
 func (r *lineRig) reply() {
 	q := r.request
 	r.answered, r.requests = q.Number, append(r.requests, q)
-	a := checkin.Reply{Number: q.Number, Recorded: q.Version, Time: r.offset.Add(time.Duration(r.now)), Next: 20 * time.Second, EpochMark: r.mark}
+	a := checkin.Reply{Number: q.Number, Recorded: q.Version, Era: r.era, Time: r.offset.Add(time.Duration(r.now)), Next: 20 * time.Second, EpochMark: r.mark}
 	if n := len(q.Reports); n > 0 {
 		a.Saved = q.Reports[n-1].Number
 	}
@@ -279,6 +280,21 @@ func TestADriftingClockLeavesNoGapInTheTrace(t *testing.T) {
 			if _, traced := r.traced[at]; !traced {
 				t.Errorf("with a drift of %d ms a second, the trace lacks %v", drift, at)
 			}
+		}
+	}
+}
+
+// K3008.
+func TestANewLeadersClockLeavesNoGapInTheTrace(t *testing.T) {
+	r := newLineRig(plan.FCRN)
+	from := r.offset.Add(time.Minute)
+	for range 20 {
+		r.era, r.offset = r.era+1, r.offset+330
+		r.play(2*time.Minute, 49_950)
+	}
+	for at := from; at < from.Add(35*time.Minute); at += 1000 {
+		if _, traced := r.traced[at]; !traced {
+			t.Errorf("the trace lacks %v", at)
 		}
 	}
 }

@@ -88,8 +88,8 @@ func (d *Device) redate(now unit.Instant) {
 	if sameClock && own.Time.Sub(told.Time).Abs() <= told.uncertainty+driftAllowed {
 		return
 	}
-	// Drift parts them by under a second, so the one that the clock is set past has only just begun. It is no gap in the log.
-	if passed := told.Time - told.Time%1000; sameClock && passed == own.Time-own.Time%1000+1000 && c.measures(now) && c.plan.Watts > 0 {
+	// Drift or a new leader parts them by under a second, so the one that the clock is set past has only just begun. It is no gap in the log.
+	if passed := told.Time - told.Time%1000; l.clock.known() && passed == own.Time-own.Time%1000+1000 && c.measures(now) && c.plan.Watts > 0 {
 		c.trace.add(checkin.Moment{Era: told.Era, Time: passed}, &c.reading, c.plan.Watts)
 	}
 	l.clock, l.running = told, false

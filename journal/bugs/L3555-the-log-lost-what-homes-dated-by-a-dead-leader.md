@@ -10,6 +10,7 @@
 - **Fix.** An earlier era's minutes stay open, and take its traces, if monotonic clocks were read all the time since. Each era's part of a second is dated by its own clock, and the parts are added when the log is read.
   One mark for each home, carried across the eras, still counts each of its seconds once (promise 8). The pause between two leaders is a gap only if the floor fell in it, or if its length is in doubt by over a second.
 - **The same mistake elsewhere.** A step of the cluster's clock lost the traces too. If the clock went back as the leader changed, some of the pause was logged as "nothing armed", with no mark.
+  A home skipped a second if the new leader's clock had just passed it, which is a gap in a region of under 34 homes.
 - **What lost.** Giving the old seconds the new leader's time. That is simpler, but nothing in the shard knows how the two clocks stood to better than the length of the election.
-- **Tests.** `quarters/leaders_test.go`, and `virtual.TestPayAndTheLogOfFCRNOutlastTheirLeaders`.
-- **Cost.** Up to 24 more open minutes in a shard, which is 48 kB. No layout changed. After all nodes have rebooted together, the old traces are still dropped, and leave a gap.
+- **Tests.** `quarters/leaders_test.go`, `device.TestANewLeadersClockLeavesNoGapInTheTrace`, and `virtual.TestPayAndTheLogOfFCRNOutlastTheirLeaders`. That had 41 s of gaps, and now has at most 1 s in 20 orders.
+- **Cost.** Up to 24 more open minutes in a shard, which is 48 kB. Adding a trace of 25 s takes 548 ns, for 518. No layout changed. After all nodes have rebooted together, the old traces are still dropped, and leave a gap.
