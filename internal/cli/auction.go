@@ -94,9 +94,15 @@ from,to,region,product,mw,price,currency
 				return err
 			}
 		}
+		book := func(dryRun bool) (booked, error) {
+			if cluster.Format < booksBothFrom && dips != nil && continuous != nil {
+				return s.bookApart(before.Contract, soldBefore, dips, continuous, oversell, dryRun)
+			}
+			return s.book(seller, dips, continuous, dryRun)
+		}
 		zone := rows.shownZone()
 		if column, auction := rows.soleAuction(file); auction != "" {
-			would, err := s.book(seller, dips, continuous, true)
+			would, err := book(true)
 			if err != nil {
 				return err
 			}
@@ -104,7 +110,7 @@ from,to,region,product,mw,price,currency
 				return err
 			}
 		}
-		after, err := s.book(seller, dips, continuous, dryRun)
+		after, err := book(dryRun)
 		if err != nil {
 			return err
 		}

@@ -15,8 +15,12 @@ import (
 
 // operatorOfAStandIn has a server that gives one answer to each path.
 func operatorOfAStandIn(t *testing.T, answers map[string]string) operator {
+	return operatorOf(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, answers[r.URL.Path]) })
+}
+
+func operatorOf(t *testing.T, answer http.HandlerFunc) operator {
 	t.Chdir(t.TempDir())
-	node := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, answers[r.URL.Path]) }))
+	node := httptest.NewTLSServer(answer)
 	t.Cleanup(node.Close)
 	o, ca := operator{T: t}, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw})
 	o.ok(client.Profile{Nodes: []string{node.Listener.Addr().String()}, CA: string(ca)}.Save("profile.json"))
