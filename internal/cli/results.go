@@ -149,7 +149,7 @@ func (f *resultsReader) take(cells []string) (err error) {
 	}
 	sparse, badCurve := lastsUntilNext(cell("curve_type"))
 	if err = cmp.Or(err, badCurve); err == nil && sparse {
-		row.seriesEnd, err = times.seriesEnd()
+		row.seriesStart, row.seriesEnd, err = times.series()
 	}
 	if errors.Is(err, timetext.ErrDateOrder) {
 		err = fmt.Errorf("%w: say which, with --dates", err)

@@ -23,6 +23,9 @@ var (
 // smallNumber is what would number the parts of an hour.
 var smallNumber = regexp.MustCompile(`^\pL{0,2} ?\d{1,3}$`)
 
+// totalCell is what names the sum of a day's auctions, in the place of one.
+var totalCell = regexp.MustCompile(`(?i)^(grand |sub-? ?)?(total[ts]?|sum|summ[ae]|all|i alt|yhteensä|gesamt)$`)
+
 func namesAuction(heading string) bool {
 	plain := plainHeading(heading)
 	return !slices.Contains([]string{"", "type", "name"}, plain) && auctionHeading.MatchString(plain)
@@ -55,6 +58,11 @@ func (f *resultsReader) checkSiblings(file *csvInput) {
 		won, alsoWon := r.Share > 0, f.results[first.result].Share > 0
 		for place, heading := range file.headings {
 			own, other, plain := row.cell(place), first.cell(place), plainHeading(heading)
+			if namesAuction(heading) && won && alsoWon && totalCell.MatchString(own) != totalCell.MatchString(other) {
+				file.addBadLine(file.lines[row.taken], fmt.Sprintf("line %d is for the same time, and by the column %q one of the two is a total, "+
+					"which would be added to its own parts: keep either the totals or the auctions", file.lines[first.taken], heading))
+				return
+			}
 			known := !slices.Contains(file.ignored, heading) || asideHeading.MatchString(plain) || referenceHeading.MatchString(plain) || bidHeading.MatchString(plain) || namesAuction(heading)
 			if !known && own != other && (won && alsoWon || won != alsoWon && smallNumber.MatchString(own) && smallNumber.MatchString(other)) {
 				file.addBadLine(file.lines[row.taken], fmt.Sprintf("line %d is for the same time, but for the column %q, which is not understood: "+
@@ -82,13 +90,12 @@ func lastsUntilNext(curve string) (bool, error) {
 	return false, fmt.Errorf("curve type %q is not understood: give A01, with every position, or A03", curve)
 }
 
-// seriesEnd returns the end of the times in which a row's position counts.
-func (w rowTimes) seriesEnd() (time.Time, error) {
+// series returns the times in which a row's position counts.
+func (w rowTimes) series() (start, end time.Time, _ error) {
 	if w.position == "" || w.resolution == "" || w.from == "" || w.to == "" {
-		return time.Time{}, errors.New("curve type A03 leaves positions out, so each row needs its position and resolution, and the from and to of its whole series")
+		return start, end, errors.New("curve type A03 leaves positions out, so each row needs its position and resolution, and the from and to of its whole series")
 	}
-	_, end, err := w.byClock(0)
-	return end, err
+	return w.byClock(0)
 }
 
 // fillSeries makes each row of such a series last until the next, or until the series ends.
@@ -97,7 +104,7 @@ func (f *resultsReader) fillSeries(file *csvInput) {
 	var names []string
 	for _, row := range f.rows {
 		if r := f.results[row.result]; !row.seriesEnd.IsZero() {
-			name := fmt.Sprint(r.Region, f.continuous[row.result], r.Product, row.seriesEnd.Unix())
+			name := fmt.Sprint(r.Region, f.continuous[row.result], r.Product, row.seriesStart.Unix(), row.seriesEnd.Unix())
 			if series[name] = append(series[name], row); len(series[name]) == 1 {
 				names = append(names, name)
 			}
@@ -123,8 +130,8 @@ type resultRow struct {
 	// taken is its place among the file's rows, and result among the results.
 	taken, result int
 	cells         []string
-	// seriesEnd is zero unless the row [lastsUntilNext].
-	seriesEnd time.Time
+	// seriesStart and seriesEnd are zero unless the row [lastsUntilNext].
+	seriesStart, seriesEnd time.Time
 }
 
 func (r resultRow) cell(place int) string { return strings.TrimSpace(r.cells[place]) }

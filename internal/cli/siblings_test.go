@@ -13,6 +13,7 @@ func TestRowsAddUpOnlyIfTheyAreSurelyOfOneTime(t *testing.T) {
 		both   = "09T11+1=1000000 09T11+1=2000000"
 		series = "curveType,start,end,resolution,position,area,mw\n"
 		span   = ",2030-01-09T00:00Z,2030-01-09T06:00Z,PT60M,"
+		later  = "A03,2030-01-09T02:00Z,2030-01-09T06:00Z,PT60M,"
 	)
 	twice := func(heading, first, second string) string {
 		return hour + heading + "\n2030-01-09,13,SE3,1,10," + first + "\n2030-01-09,13,SE3,2,11," + second
@@ -31,6 +32,9 @@ func TestRowsAddUpOnlyIfTheyAreSurelyOfOneTime(t *testing.T) {
 		twice("Bid", "1", "2"):                                               both,
 		twice("note", "early", "late"):                                       both,
 		twice("AuctionType", "D-1 early", "D-1 late"):                        both,
+		twice("AuctionType", "D-1 early", "Total"):                           "is a total",
+		twice("auction", "sum", "D-1 late"):                                  "is a total",
+		twice("auction", "Total", "Total"):                                   both,
 		twice("del", "same", "same"):                                         both,
 		hour + "del\n2030-01-09,13,SE3,0,,1\n2030-01-09,13,SE3,2,11,2":       "which is not understood",
 		hour + "why\n2030-01-09,13,SE3,0,,too dear\n2030-01-09,13,SE3,2,11,": "09T11+1=0 09T11+1=2000000",
@@ -39,6 +43,8 @@ func TestRowsAddUpOnlyIfTheyAreSurelyOfOneTime(t *testing.T) {
 		series + "A03" + span + "1,SE3,3\nA03" + span + "3,SE3,0":                         "09T00+2=3000000 09T02+4=0",
 		series + "A01" + span + "1,SE3,3\nA01" + span + "4,SE3,1":                         "09T00+1=3000000 09T03+1=1000000",
 		series + "A03" + span + "1,SE3,3\nA03" + span + "1,SE3,0":                         "two series",
+		series + "A03" + span + "1,SE3,3\n" + later + "1,SE3,1":                           "09T00+6=3000000 09T02+4=1000000",
+		series + "A03" + span + "1,SE3,3\n" + later + "1,SE3,1\nA03" + span + "5,SE3,2":   "09T00+4=3000000 09T02+4=1000000 09T04+2=2000000",
 		series + "A05" + span + "1,SE3,3":                                                 "is not understood",
 		"curveType,date,position,area,mw\nA03,2030-01-09,1,SE3,3":                         "its whole series",
 	} {
