@@ -48,17 +48,18 @@ func (t *trial) goBack(ctx context.Context, rating, most unit.Watts) error {
 	if t.baseline > least && gives > least {
 		t.ToReverse = t.ToFull // the response itself went through zero
 	}
-	if most < rating/4 {
+	if most <= 2*least {
 		return nil
 	}
-	gives = min(gives, rating/2)
+	half := t.Asked / 2 // so that a battery which ramps has no further to go than in the response that it is held to
+	gives = min(gives, half)
 	if gives <= least { // the response only cut its charging
-		gives = min(t.mayGive, rating/2)
+		gives = min(t.mayGive, half)
 	}
 	if _, _, err := t.move(ctx, -gives, least); err != nil {
 		return err
 	}
-	took, toFull, err := t.move(ctx, min(most, rating/2), least)
+	took, toFull, err := t.move(ctx, min(most, half), least)
 	t.Back = &BackFindings{Asked: most, Took: max(took, 0), ToFull: toFull}
 	if err != nil || took <= least {
 		return err
@@ -66,7 +67,7 @@ func (t *trial) goBack(ctx context.Context, rating, most unit.Watts) error {
 	if t.Back.Took, _, err = t.move(ctx, most, least); err != nil || gives <= least {
 		return err
 	}
-	if _, _, err := t.move(ctx, min(took, rating/2), least); err != nil {
+	if _, _, err := t.move(ctx, min(took, half), least); err != nil {
 		return err
 	}
 	reached, toReverse, err := t.move(ctx, -gives, least)
@@ -166,7 +167,7 @@ func (f *Findings) unproved() (u unproved) {
 	if f.Switched {
 		return u
 	}
-	const untried = "its probe did not try it both ways: run prearm-agent probe while it is neither nearly full nor nearly empty"
+	const untried = "its probe did not try it both ways: run prearm-agent probe while it is neither nearly full nor nearly empty, and the site's limits leave it room"
 	delay, back := f.sensing()+f.overhead(), f.Back
 	// A slow battery is held to the time that the cluster is told, give or take the probe's own pace.
 	inTime := max(maxResponseDelay-delay, f.ToFull.Duration()+2*fastPollInterval+f.SlowestRead.Duration())

@@ -14,13 +14,15 @@ import (
 )
 
 // A quirky plant draws natural by itself. Under a command it charges at no more than takes, and rests at zero for so long before it
-// discharges after charging, or charges after discharging.
+// discharges after charging, or charges after discharging. With a ramp, it moves by no more than that in a second.
 type quirky struct {
 	*plant
 	natural, takes                unit.Watts
 	beforeDischarge, beforeCharge time.Duration
 	charged, discharged           time.Time
 	most                          unit.Watts
+	ramp, drew                    unit.Watts
+	read                          time.Time
 }
 
 func (q *quirky) Read(ctx context.Context) (driver.State, error) {
@@ -36,7 +38,11 @@ func (q *quirky) Read(ctx context.Context) (driver.State, error) {
 	case s.Draw > 0:
 		q.charged = time.Now()
 	}
-	q.most = max(q.most, s.Draw)
+	if q.ramp > 0 && !q.read.IsZero() {
+		step := unit.Watts(float64(q.ramp) * time.Since(q.read).Seconds())
+		s.Draw = min(max(s.Draw, q.drew-step), q.drew+step)
+	}
+	q.most, q.drew, q.read = max(q.most, s.Draw), s.Draw, time.Now()
 	return s, err
 }
 
@@ -70,6 +76,35 @@ func TestAProbeProvesEachMovementOfABattery(t *testing.T) {
 			}
 			if h.pass(time.Second); h.plant.draw() != 0 || c.percent > 90 && c.most > 0 {
 				t.Errorf("it was left at %d W, and charged at up to %d W", h.plant.draw(), c.most)
+			}
+		})
+	}
+}
+
+// H5500. A longer movement than the response's takes longer, with no rest at zero.
+func TestARampIsNotTakenForARest(t *testing.T) {
+	for _, natural := range []unit.Watts{0, -1000, -2000, -3500, 1000} {
+		for rest, limited := range map[time.Duration]bool{0: false, 3 * time.Second: true} {
+			inBubble(t, fmt.Sprint(natural, rest), func(t *testing.T) {
+				h := newSharedHome(t, 60)
+				f, err := probe(t.Context(), h, &quirky{plant: h.plant, natural: natural, ramp: 2800, beforeCharge: rest}, enrolled.Applicant, Limits{})
+				if u := f.unproved(); err != nil || len(f.Refusals) > 0 || u.reversal != "" || (u.line != "") != limited {
+					t.Errorf("it is limited to %q by %+v and %+v: %v", f.Limitations(), f, f.Back, err)
+				}
+			})
+		}
+	}
+}
+
+// H5501.
+func TestALittleRoomToImportProvesABattery(t *testing.T) {
+	for load, want := range map[unit.Watts]string{9800: "", 10_400: "", 10_900: "the site's limits"} {
+		inBubble(t, fmt.Sprint(load), func(t *testing.T) {
+			h := newSharedHome(t, 60)
+			c, battery := Config{Import: &ImportConfig{Limit: new(unit.Watts(11_000)), Load: &load}}, &quirky{plant: h.plant}
+			f, err := probe(t.Context(), h, c.withinOtherLimit(t.Context(), battery, battery, plan.Low, nil), enrolled.Applicant, Limits{})
+			if got := strings.Join(f.Limitations(), "; "); err != nil || !strings.Contains(got, want) || (got == "") != (want == "") || battery.most > 11_000-load {
+				t.Errorf("it charged at %d W, and is limited to %q: %v", battery.most, got, err)
 			}
 		})
 	}
