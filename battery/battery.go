@@ -45,6 +45,8 @@ type Input struct {
 	Frequency unit.Millihertz
 	// Holdings are by [plan.Side].
 	Holdings [len(sides)]Holding
+	// Rests is for how long it is known to stay at zero on its way towards each side from the other.
+	Rests [len(sides)]time.Duration
 }
 
 // An Order is the sum and its terms.

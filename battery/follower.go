@@ -176,6 +176,8 @@ type watch struct {
 	// A battery that lags or ramps is always at a command or moving. between is where this one stood still that was neither,
 	// and stuck where it stayed at an old command, for all that it was told to go further.
 	between, stuck plateau
+	// against is when it was last read to go the other way.
+	against unit.Instant
 }
 
 // A plateau is a level that no reading has passed, and the time in all for which the battery stood at it though it was told to.
@@ -206,6 +208,11 @@ func (f *follower) watch(side plan.Side, in *Input, recent, standing Bounds, exp
 	if outside := isShort(recent); outside != w.outside {
 		w.outside, w.since = outside, in.Read
 	}
+	if read < -in.tolerance(0) {
+		w.against = in.Read
+	}
+	// A rest that it is known to take is a stop while it lasts, but says nothing of how far it can go afterwards.
+	rests := in.Rests[side] > 0 && read <= in.tolerance(0) && in.Read.Sub(w.against) <= in.Rests[side]+obeyTime
 	var stood [2]time.Duration // between commands, and at one
 	if isShort(standing) && abs(in.Draw-f.draw) <= noise {
 		if stood[0] = in.Read.Sub(f.read); explained {
@@ -216,7 +223,7 @@ func (f *follower) watch(side plan.Side, in *Input, recent, standing Bounds, exp
 	switch {
 	case w.outside && in.Read.Sub(min(w.since, f.levelAt)) >= obeyTime, between >= obeyTime, stuck >= 2*in.followTime():
 		*s = stop{read, in.Read.Add(stallLasts), in.Room[side].Energy <= 0}
-		if standing.towards(side) > 0 && !s.atEnd {
+		if standing.towards(side) > 0 && !s.atEnd && !rests {
 			f.stalls[side] = stop{reach: max(read, 0), until: s.until}
 		}
 	case read > s.reach+noise, s.atEnd && in.Room[side].Energy > 0:

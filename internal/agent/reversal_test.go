@@ -124,6 +124,25 @@ func TestAProbeChargesOnlyWithinTheImportLimit(t *testing.T) {
 	}
 }
 
+// H5502. A longer rest than the probe saw is a battery that cannot be counted on.
+func TestARestThatTheProbeSawEndsTheOfferOnlyWhileItLasts(t *testing.T) {
+	for rest, offered := range map[time.Duration]bool{2 * time.Second: true, 5 * time.Second: true, 70 * time.Second: false} {
+		inBubble(t, rest.String(), func(t *testing.T) {
+			h := newSharedHome(t, 60)
+			h.unproved = (&Findings{ToReverse: 5}).unproved()
+			h.startOn(&quirky{plant: h.plant, beforeDischarge: rest}, 200*ms)
+			h.pass(10 * time.Second)
+			h.wish(800, time.Hour)
+			h.pass(time.Minute)
+			h.wish(-600, time.Hour)
+			if h.pass(3 * time.Minute); (h.status().Offer >= share) != offered {
+				t.Errorf("it states %+v", h.status())
+			}
+			h.wantDraw(-600, "by its schedule")
+		})
+	}
+}
+
 func TestOnlyWhatWasProvedIsOffered(t *testing.T) {
 	untried := new(Findings).unproved() // as an earlier release left them
 	inBubble(t, "by a shared battery that is charging", func(t *testing.T) {

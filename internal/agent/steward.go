@@ -67,7 +67,7 @@ func (a *agent) share(now unit.Instant) (e device.Equipment) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.in.Holdings[a.side()] = a.holding(now)
+	s.in.Holdings[a.side()], s.in.Rests[a.side()] = a.holding(now), a.unproved.rests
 	if !a.second {
 		a.brief(now, s)
 	}
