@@ -11,3 +11,7 @@ Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product h
 - **Tried.** `lendUnfillable` kept back its lapsed homes' fallbacks, up to 2% of the fleet's shares. That paid this case in full, but each of several lenders would keep back 2%, and take the fleet under 97%.
   Dividing the 2% among the lenders of one product paid it in full too. But `shard.TestRoomIsKeptForFalseResponsesInASilentRegion` then failed: the reserve was 99.0%, and only 1.41 MW of 1.5 MW were lent. Every long cut would leave the fleet at about its share, or under it.
 - **Tests.** `virtual.TestADipBesideACutOffRegionsFallbacksIsPaidInFull`, `virtual.TestADipIsPaidInFullWhetherOrNotLapsedHomesHavePower`, `shard.TestSmallLoadsMakeWayForLapsedHomesFallbacks` and `reserve.TestFallbacksForWhichPlansCannotMakeRoomAreWarnedOf`.
+
+## Still open
+
+A sound fleet loses pay once cut-off homes' fallbacks pass 5.5% of the contract, and by default they are 10%. The default could be smaller. No test is marked for it yet.

@@ -20,3 +20,7 @@ Moving those events is no fix. A meter that was fast from the start, and one tha
 - **Cause.** The trace takes a clock that was set back only after calm that lasts as long as the step. A dip before then is dated by the old clock (`Meter.atTheEnd`), and the wait begins again. Nothing tells the operator that the trace's clock and the meter's differ.
 - **A possible fix.** Keeping the dip's length matters more than its date, so warn while they differ, and say so in the statement.
 - **Test.** `settlement.TestADipSoonAfterAFastMeterIsSetHasItsTrueTime` and `TestDipsHaveTheirTrueTimesOnceAMeterIsSet`.
+
+## Still open
+
+A dip keeps the error of a meter that has since been set. Mending it means moving events that may be closed. `apiserver.TestADipLosesTheErrorOfAMeterThatWasSet` shows it, and is marked as expected to fail.

@@ -7,3 +7,7 @@ Fixed, whatever the regions' sizes: growth leaves room for all that the shrinkin
 - **Cause,** by reading. The shrinking region's responses run on, and the other is raised into the room that they leave under the ceiling. Its homes respond at once. `Budget.paidInFull` applies only beside another product's curves.
 - **A lead.** In one of three runs, a dip that began 4 to 6 s after the same move got 96%, and a factor of 0.71. The machine was overloaded, and that is not traced.
 - **Tests.** `virtual.TestADipInWhichAShareMovesToAnotherRegionIsPaidInFull`, `virtual.TestDipsArePaidInFullWhileALargeRegionPassesAShareToASmallOne` and `reserve.TestGrowthThatASecondDipWouldGetTwiceIsWarnedOf`.
+
+## Still open
+
+A second dip can lose pay after a large region passed share to a small one. Plans with a starting time would mend most of that. No test is marked for it yet.

@@ -12,3 +12,7 @@ Fixed where the home's plan shows its region. Otherwise the record says `region_
 - **Options,** judged on paper. Extra legs, back and forth, would give the exact region, but not if the backup is from between the recovery and the replay. A time for each home would have to be in the shards' rosters and extracts, or in every revision. One time for the fleet needs one field in a revision, and was chosen.
 - **The cost.** One late home keeps all in doubt. So does a move that was repeated by hand, or that the first recovery had not forgotten. Without the later copy, nothing tells of the first recovery, and there is no caveat.
 - **Tests.** `settlement.TestAReportSaysIfAHomeWasBackBeforeItsReplayedMove` and `apiserver.TestASecondRestoreDoubtsTheRegionOfAHomeThatTheFirstHadPutBack`, whose regions sell one product. None has a sale that changes in the event.
+
+## Still open
+
+After two disasters, and without the later copy of the audit log, a moved home's region can be wrong with no caveat. Every replayed move in forgotten time could be doubted. No test is marked for it yet.

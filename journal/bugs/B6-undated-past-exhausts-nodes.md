@@ -1,6 +1,6 @@
 # One request loaded every report, and exhausted three nodes
 
-- **Status.** Mended.
+- **Status.** Mended in part: see [what is still open](#still-open).
 - **Found by** the review of 4872d94.
 - **Symptom.** Once a live meter followed months without one, `strays` or `settle` took nodes past 4 GB.
 - **Cause.** Nothing dates those reports, so each may be of any time, and a shard's were all read into memory.
@@ -13,3 +13,7 @@
   if the others had no report of that time. "Most homes" is now counted on the roster (`settler.TestAFewHomesCannotPassForAnUndatedPast`).
 - **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.
 - **The rest is marked** by `settler.TestAnEventIsSettledThoughThePastIsUndated`. The time-out has no test.
+
+## Still open
+
+Settling is refused after months with no meter. Such reports could be settled as `unplaced`. `settler.TestAnEventIsSettledThoughThePastIsUndated` shows it, and is marked as expected to fail.

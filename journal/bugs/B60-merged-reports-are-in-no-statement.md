@@ -41,3 +41,7 @@ Each further report takes the room of twelve points of power, so the state still
 
 - **Cost.** Beyond 1,024 reports, more of them keep only their mean power. An earlier agent refuses a state with over 1,066.
 - **Why no further.** The state is written whole, in at most 256 KiB. Any larger bound falls to the proof above.
+
+## Still open
+
+A home that is offline for over 1,024 dips merges reports, and those are in no statement. The bound is the size of one file, and not of the disk. `device.TestAHomeThatIsOfflineForManyDipsKeepsAReportOfEach` shows it, and is marked as expected to fail.

@@ -14,3 +14,7 @@
 - **Not taken.** Raising the batteries that are still responding. An activation has one response, which no later plan changes, and released firmware keeps to that. Nor did we find a published tolerance of this buyer's to use in place of the 3%.
 
 Attacked: a second reader read the changed checks, and tried nothing more.
+
+## Still open
+
+Under `gb-static-ffr`, pay is lost if owners opt out of over 8% of the share. Such a sale could be made to keep more surplus, or be refused. No test is marked for it yet.

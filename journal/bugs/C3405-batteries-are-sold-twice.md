@@ -10,4 +10,4 @@
   - W3908: the console's preview of a sale that crowds FCR-N is clean, and the refusal then gives two figures that look the same.
 - **Cause.** `reserve.crowdingIn` and `leftForDips` take the offers to lack the sold FCR-N already. `continuous.roomWanted` keeps room from a minute before, while the share for dips is still 0, and never cuts it under 101% of the sale. The clusters do not know each other's sales.
 - **Proposed fix.** Go by the room that homes now keep. Count the coming share for dips, and cut rooms while dips are short. Have homes tell each cluster of the other's coming sale. Preview by the rule that refuses.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `reserve.TestDipsCannotBeSoldFromBatteriesThatWereJustSoldForFCRN` (C3405). None shows C3408, K3012, K3015 or W3908 yet.

@@ -1,6 +1,6 @@
 # A block began by clocks that the live meter contradicted
 
-- **Status.** Mended. With no live meter nothing can tell, and the status says so.
+- **Status.** Mended in part: see [what is still open](#still-open). With no live meter nothing can tell, and the status says so.
 - **Found by.** The review of 4872d94.
 - **Symptom.** Nodes that restarted an hour fast began a block early: 210% of the contract was in force.
 - **Cause.** Blocks went by cluster time alone.
@@ -11,3 +11,7 @@
 - **What failed.** The first fix let any wrong meter outvote five steady clocks, and a block that raised the contract never began. A tester of the fix found that. `virtual.TestAMeterThatLeapsKeepsNoBlockOutOfForce` failed with it.
 - **Attacked.** The review's case passes at 10da2df. On real processes, all five nodes restarted an hour fast, inside a block that raised one region and lowered another. Promise 5 was kept. The second region fell to 56% of what was truly due, which is the block's share: the lesser contract costs that for as long as the clocks are wrong.
 - **What is left** is said: `apiserver.TestWithNoLiveMeterTheStatusSaysThatNothingChecksTheClocks`.
+
+## Still open
+
+With no live meter, wrong clocks start a block at the wrong time. The only known cure is to start none without a meter. No test is marked for it yet.

@@ -11,4 +11,4 @@
   - P3611 and P3612: a broker that wants a client id refuses the agent with "reason: 128". One that has only MQTT 3.1.1 gives "EOF".
 - **Cause.** `Desk.write` skips a cancel if no schedule is on disk, and so loses its `issued`. `Desk.Take` accepts a tie, and drops what is early. `Link` subscribes once, gives no client id, and shows its library's errors as they are.
 - **Proposed fix.** Write every cancel, refuse a tie, keep an early schedule waiting, subscribe at each tick, use the device's id as the client's, and name the broker's lack.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `optimiser.TestALinkGivesItsBrokerAClientID` (P3611), `optimiser.TestAScheduleThatCameWhileTheClockWasBehindIsFollowedLater` (P3613), `optimiser.TestACancelOutlastsARestartThoughNoScheduleWasOnDisk` (H3109), `optimiser.TestABrokersOldScheduleDoesNotReplaceOneOfTheSameSecond` (K3030). None shows H3108, P3603, P3612 or D3808 yet.

@@ -8,4 +8,4 @@
   - H3110: under `foxess-kh`, accept a schedule at night. After sunrise, with a full battery and a wish of 0 W, the mock's panels give nothing of 3 kW.
 - **Cause.** `agent/room.go` takes `SharesOutput` off the rating, and a negative room forces charging. It also takes a fleet's rating for the inverter's. `regmap` reports panels only while they give power.
 - **Proposed fix.** Stop the room at zero, keep the inverter's further power as `ExtraWatts`, and remember that panels were seen.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `agent.TestSunshineDoesNotMakeABatteryChargeAgainstItsWish` (H3115). None shows H3114 or H3110 yet.

@@ -18,3 +18,7 @@ Three changes were tried, in virtual time with reads that take no time. The load
 None was kept. The midway rule only moves the error to both sides.
 Faster reads pass the agent's short tests too, if a reading still lasts for 0.4 s. But they only narrow the unknown time, and no further than a read takes.
 They need up to four times the requests in every response, on a link that an inverter shares with its frequency sensor. That was not tried on real processes.
+
+## Still open
+
+A load that leaves in a short response is paid over 2% too much. Quicker reads would narrow that. `agent.TestALoadThatLeavesIsPaidWithinTwoPercent` shows it, and is marked as expected to fail.

@@ -7,4 +7,4 @@
   - K3019: restore while a home is moving. Its records say `region_unknown` from before the move began. In one run the move also stalled for 45 s, which was not traced.
 - **Cause.** The audit log does not hold whole edits, and its replay comes after homes are armed. The doubt about a move has no lower bound.
 - **Proposed fix.** Log whole edits, and replay them before arming. Bound the doubt by the move's start.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `apiserver.TestARestoreThatHasTheAuditLogKeepsALoweredRating` (K3018). None shows K3019 yet.

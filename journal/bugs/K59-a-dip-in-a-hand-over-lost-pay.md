@@ -14,3 +14,7 @@ Fixed. A share for which a region's loads have no sum is refused, with one that 
 - **Attacked.** By reading only, which found nothing.
 
 Attacked: a second reader played tests again with weak batteries, in simulation only, and found [C1180](C1180-a-tiny-droop-region-with-weak-batteries-is-short.md).
+
+## Still open
+
+A cluster's first contract is not checked against its homes, so it can be short for good, as in [V3009](V3007-schedules-that-still-fail.md). It could be checked once they are heard. No test is marked for it yet.

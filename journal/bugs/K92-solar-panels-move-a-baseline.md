@@ -18,3 +18,7 @@ A full battery lets the sunshine out. One with room charges from it, and holds t
 
 Both pass the marked test, so that test is not enough. The first turns a response the wrong way. The second pays for power that the grid never got, where the driver now gives at least its share.
 Which figure stays steady depends on the inverter's own controller, which these models do not show. A fix would have to learn that, and be tried on real inverters.
+
+## Still open
+
+Sunshine on a shared inverter moves the paid energy. Such inverters could be refused. No test is marked for it yet.

@@ -14,3 +14,7 @@ Fixed where a copy of the audit log exists: `cluster decide --audit` has the nod
   Only word from outside tells the two apart, which is the audit log. `apiserver.TestAStolenNodeIsNoMemberOnceALossIsAccepted` is expected to fail.
 - **Test.** `apiserver.TestAStolenNodeThatALossLetsBackInIsShutOutByTheAuditLog`.
 - **Attacked.** Two thefts in one forgotten time were both shut out, and confirming again changed nothing. `directory_superseded` was still shown 20 s later, though every home had a plan: a gateway remembers such a hello for a minute. A piped authority broke: [O570](O570-confirm-reads-a-piped-authority-twice.md).
+
+## Still open
+
+With no copy of the audit log, an accepted loss lets a stolen node rejoin. The proof above overlooks `authority.json`, in which replacements could be noted. No test is marked for it yet.

@@ -1,6 +1,6 @@
 # N350: a fleet that joined at once kept slow links full for good
 
-- **Status.** Fixed.
+- **Status.** Fixed in part: see [what is still open](#still-open).
 - **Symptom.** `virtual.TestALongStormEndsThoughItsLinksAreFewerAndSlower` failed under 6 of the orders 2 to 14, at 9e5abcd4. Under order 2 no home held a plan when the run began, and its storm never ended. No promise's check failed.
 - **A wrong guess.** The run said that 1,000 of 6,000 homes were enrolled, so we looked for a fault in enrolment. But every home had its credential. Only one shard could say so.
 - **Cause.** There were two.
@@ -20,3 +20,7 @@
 - **What is left.** Homes that reboot together also forget their pacing, and still resend every 4 s, since the reserve waits for them. We have not played that on links so slow. Agents of 7561ec7a join as they did.
 - **Tests.** `device.TestADeviceThatHasNeverHeldAPlanBacksOffFurther` and `storm.TestALinkThatIsNotMeasuredIsTakenToBeSlow`.
 - **The rest is marked** by `device.TestAHomeKeepsItsPacingAcrossAReboot`. It shows the resends, and not full links.
+
+## Still open
+
+A home forgets its pacing at a reboot. It could be stored. `device.TestAHomeKeepsItsPacingAcrossAReboot` shows it, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # N352: a second campaign spoilt the only election that could get through
 
-- **Status.** Fixed. A vote that takes over a second [still does not count](../congestion.md#what-remains).
+- **Status.** Fixed in part: see [what is still open](#still-open). A vote that takes over a second [still does not count](../congestion.md#what-remains).
 - **Symptom.** `virtual.TestASurvivorWithAFullLinkIsNotTakenForDead` failed in the audit at f2164a04, and at 9e5abcd4 under 3 of the orders 1 to 18. Each time a group elected a leader about 20 s into the storm.
 - **Cause.** A site is lost at the storm's peak, and half of the groups need the vote of a node whose link is full. That link clears for a moment between the reports and their first resends, and the groups elect then.
   An election that is spoilt has no second chance for some 20 s. We logged each campaign in three failing runs, and in each a second replica had campaigned as a *last resort*: once it split the vote, and twice it deposed the winner.
@@ -18,3 +18,7 @@
 - **What lost.** The last row. In order 17 a node had also hung up on the slow one, whose excuse had run out, and then gave up two groups. Keeping such connections seems to cost 2 s, and we did not find why. It is the variant `patient-connection`.
 - **Test.** `multiraft.TestVotesOnFullLinksAreWaitedFor`.
 - **Marked test.** `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` shows what is left.
+
+## Still open
+
+No leader is elected while a needed vote takes over 1 s. The timeout could follow the round trip. `multiraft.TestAGroupElectsALeaderThoughVotesTakeOverASecond` shows it, and is marked as expected to fail.

@@ -25,3 +25,7 @@ Fixed. An old disk that is whole cannot be seen, so a decision with `--stopped` 
   Both are old disks, of which a group bears two. With two nodes declared stopped they are a third, unseen, and `cluster decide --help` now says so.
 - **Attacked** with over 60 power cuts of all nodes, on ext4 (also with `data=writeback`) and XFS, under enrolments, new regions, moving seats and the switch of format, and during starts. None was taken for damage, and nothing confirmed was lost.
   Those cuts drop unsynced writes, and tear no sector. The audit's `TestPowerLoss`, `TestABadDisk` and `TestACorruptDisk` passed on one seed.
+
+## Still open
+
+With two nodes declared stopped, an old copy of a third's disk loses confirmed changes. A decision could demand `--accept-loss` whenever that is possible. `apiserver.TestADecisionLosesNoConfirmedChangeUnlessALossIsAccepted` shows it, and is marked as expected to fail.

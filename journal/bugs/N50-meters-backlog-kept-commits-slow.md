@@ -1,6 +1,6 @@
 # A meter's repeated backlog kept the fleet group's commits slow
 
-- **Status.** Mended.
+- **Status.** Mended in part: see [what is still open](#still-open).
 - **Found by.** `virtual.TestTheContractCanBeChangedOnSlowDisks/2s`, which failed in 5 runs of 60: no try to read the audit log was answered in time.
 - **Symptom.** With 2 s for each sync, the fleet group's commits grew from 2 s to between 16 and 24 s, and stayed there.
 - **Cause.** The simulator's meter gives up on a post after 2 s, and sends it again with the new samples and trips. The leader put every copy in the log, though nobody waited for it.
@@ -15,3 +15,7 @@
 - **Attacked,** on five real nodes with fast disks. Five clients kept sending a post of 300 samples, and gave up after 50 ms. The fleet group's leader was paused twice and killed once, and three other nodes were paused.
   After each fault, every node took a new long post at once. Slow disks were not tried.
 - **The rest is marked** by `virtual.TestAResentBacklogIsCommittedWholeOnlyOnce`. It shows the copies, and not the delay.
+
+## Still open
+
+Changes wait while a meter resends a backlog. Copies could be dropped before they are proposed. `virtual.TestAResentBacklogIsCommittedWholeOnlyOnce` shows it, and is marked as expected to fail.

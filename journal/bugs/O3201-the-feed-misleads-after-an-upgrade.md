@@ -8,4 +8,4 @@
   - O3207: restore a backup of format 3. A follower whose cursor is from just after the commit gets no 410 and no `gap`.
 - **Cause.** `inheritKept` leaves old orders unfiled, and `fileAnnals` numbers that page in the feed when it is first filed. `feed.ofFact` makes a fleet-wide item of each shard's fact. `newsOf` tells only of gaps that a new command adds.
 - **Proposed fix.** File the inherited page under no key of the feed, tell inherited gaps at the switch, and name the devices that each shard resumed.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `apiserver.TestTheFeedTellsOnceThatAllWereResumed` (O3206). None shows O3201, U3705 or O3207 yet.

@@ -5,4 +5,4 @@
 - **Symptom.** Sell FCR-N from 161 sound homes at 49.996 Hz. Nine or ten get 50 to 75% of the full rate, though their error is within 5% of their share. One held 119 W, owed 6 W and erred by 4 W. Homes that owed a watt less were paid in full.
 - **Cause.** `quarters.Weight` forgives at most half of what was owed, just above the step at which it forgives all.
 - **Proposed fix.** Pay in full whenever the error is at most 5% of the share.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `quarters.TestASmallErrorIsForgivenInACalmQuarterHour`.

@@ -5,4 +5,4 @@
 - **Symptom.** `quarters log` has no `RegStr_Fcrn`, `Pmin`, `Pmax`, `ResSize_Fcrn`, `NEM_MW_Fcrn`, `NEM_Fcrn` or `AEM_Fcrn`, and its name gives `1000ms` where the rule asks for seconds. By reading, `telemetry export` lacks their like for FCR-D, but for `ResSize`.
 - **Cause.** `measured/rows.go` writes only a part of that format.
 - **Proposed fix.** Write those columns.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `measured.TestTheNordicFileHasEveryColumn`.

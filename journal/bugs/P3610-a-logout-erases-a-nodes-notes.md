@@ -5,4 +5,4 @@
 - **Symptom.** Run a node as an ordinary user, and empty `/dev/shm`, as systemd does at a logout. Stop two other nodes, and then kill and restart this one. Changes still fail a minute later. The shipped unit is not affected.
 - **Cause.** `locker/memory.go` goes on writing to the deleted file.
 - **Proposed fix.** Notice that the file has gone, and write the notes anew.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `locker.TestNotesAreWrittenAnewIfTheirFileIsDeleted`.

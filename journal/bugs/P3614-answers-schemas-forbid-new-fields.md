@@ -5,4 +5,4 @@
 - **Symptom.** Validate the answers of 0.3.0 against the `openapi.json` of 0.2.0, as a strict generated client does. Eight routes fail, by fields such as `equipment` and `gaps`.
 - **Cause.** Every schema has `additionalProperties: false`.
 - **Proposed fix.** Close only the schemas of requests.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `apiserver.TestAnAnswersSchemaAllowsNewFields`.

@@ -8,4 +8,4 @@
   - K3005: `salvage` writes a lost disk's tallies, but `device resave` takes only reports. Forgotten tallies that are over a day old stay `missing`.
 - **Cause.** `apiserver.refuseDeleted` goes by the export's `Before`, but an export takes only deposits that are filed and wholly older. The log and the tallies were built apart from the reports' tools.
 - **Proposed fix.** Refuse by the shard's own `Expiry`. Export the log, and teach `device resave` tallies.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `apiserver.TestATallyThatIsCalledExportedIsInTheExport` (R4005). None shows K3009 or K3005 yet.

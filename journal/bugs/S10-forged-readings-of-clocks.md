@@ -1,6 +1,6 @@
 # A stolen meter token's readings of the clocks could not be undone
 
-- **Status.** Mended. A dip that the token invents is [withdrawn if the homes deny it](../placing-index.md#homes-deny-a-dip). That reaches into old gaps too, since the fleet group records the homes' calm (`apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`).
+- **Status.** Mended in part: see [what is still open](#still-open). A dip that the token invents is [withdrawn if the homes deny it](../placing-index.md#homes-deny-a-dip). That reaches into old gaps too, since the fleet group records the homes' calm (`apiserver.TestAStolenMeterTokenInventsNoEventInAnOldGap`).
 - **A dip while most homes are unheard: no fix exists.** A true dip in which the homes were dark, and an invented one in the same dark, give the cluster the same samples and no reports. The statement says `unwitnessed`, and has no pay factor
   until homes report it or an operator imports it (`apiserver.TestADipThatOnlyAMetersTokenTellsOfHasNoPayFactor`). So does one in the last minute before the calm was broken or its leader changed, or before the last 4,096 calms.
 - **A hidden dip: no fix exists.** The thief posts calm first, so no sample of the dip is anywhere, and a score needs them. An honest meter beside a dip that only the homes' part of the grid had gives the same inputs.
@@ -23,3 +23,7 @@
   The review's own test still fails, since it does not give `--forged`.
 - **Attacked again.** The second fix, in 54c747b, was only read, by another tester. That found nothing.
 - **The invented dip** has the tests `apiserver.TestAStolenMeterTokenInventsNoEvent` and `TestAMetersDipStandsUnlessTheHomesDenyIt`.
+
+## Still open
+
+An hour whose dip a stolen token hid is paid as if it had none. It could be left undecided. `apiserver.TestAnHourWhoseDipWasHiddenIsNotPaidAsCalm` shows it, and is marked as expected to fail.

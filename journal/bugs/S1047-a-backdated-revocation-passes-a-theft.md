@@ -13,3 +13,7 @@ Fixed for a copy that followed the log. For any other it cannot be known, and th
 - **What was weighed.** To doubt every entry that was copied after the theft would refuse the forgery. But a home that was truly revoked before it would come back, which `cli.TestConfirmingTheRosterRepeatsNoRevocationFromAfterATheft` forbids.
 - **Tests.** `cli.TestARestoreRepeatsNoBackdatedRevocationFromACopyThatFollowedTheLog`. For the rest, `TestARestoreRepeatsNoRevocationThatAThiefBackdated` is marked.
 - **Attacked** by reading only. Nothing was found.
+
+## Still open
+
+A restore obeys a forged revocation that is dated before the theft. The authority could sign such entries. No test is marked for it yet.

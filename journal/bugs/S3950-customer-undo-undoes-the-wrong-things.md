@@ -8,4 +8,4 @@
   - R4009: after two restores, enrol a customer with `--held` whose shard's number has gone to another region. An undo sends it to that region.
 - **Cause.** `bootstrap.UndoCustomers` matches actors by name, with no end. `annals.Undoing.Read` takes the first undo for somebody's later change. `moveBack` goes by the shard in the device's id.
 - **Proposed fix.** End a name's time at its revocation. Mark an undo's entries, and pass over them. Go by the first shard of the device's route.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `apiserver.TestAnUndoLeavesTheWorkOfANewTokenWithTheStolenOnesName` (S3950), `apiserver.TestASecondUndoMendsWhatTheFirstLeft` (S3962). None shows R4009 yet.

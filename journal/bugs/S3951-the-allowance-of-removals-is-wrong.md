@@ -8,4 +8,4 @@
   - S3957: remove one customer 50 times, and the allowance is spent. Nor does `customer undo` give back what a thief spent, so the true back office then gets 403.
 - **Cause.** `fleet.removalsPerDay` counts every name claimed so far. The bucket starts full, and also refills all day. `remove` charges for each device named, and only `resetTokens` refills it.
 - **Proposed fix.** Count the homes of a day ago, over a sliding day. Charge only for changes, and refill in an undo.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `fleet.TestATokenCannotRaiseItsOwnAllowance` (S3951), `fleet.TestTokensRemoveNoMoreThanTheirAllowanceInAnyDay` (O3204), `fleet.TestRemovingOneDeviceAgainCostsNoAllowance` (S3957).

@@ -5,4 +5,4 @@
 - **Symptom.** With a `Prearm-Change` key, move a customer to the region that it is in, which gets 204. Have another operator move it away. Repeat the first request with a fresh turn, as both clients do: the customer is moved back. Likewise, a cancellation or a removal that got 404 takes, when repeated, a sale or a customer that came since.
 - **Cause.** `fleet.State.keepOutcome` drops the outcome of a move that was not audited. `amend` sends `NoBlock` without its key, and a refusal by the API never reaches the log.
 - **Proposed fix.** Keep the outcome of every change that has a key.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `fleet.TestARepeatOfAMoveThatChangedNothingUndoesNoLaterOne`.

@@ -9,4 +9,4 @@
   - S3961: keep 60 to 90 refused requests of 2 MB in flight. An administrator's booking of a week takes 10 s in place of 0.3.
 - **Cause.** `Destination.Region`, `Move.Region` and `Arming.Regions` have no bound. A refusal quotes them, and `keepOutcome` replicates 2,048 refusals. A price is stored as it was sent, and `lotText` allows any white space. `apiserver.withinMemory` reads a whole body before it waits, counts values and not bytes, and has one queue for all roles.
 - **Proposed fix.** Bound names in the schema, cut each kept reason, and store what `PriceOf` writes. Take room by bytes before reading, with a limit for each route and a share for each role.
-- **Test.** None shows these yet.
+- **Test.** Marked as expected to fail: `fleet.TestARefusalOfALongNameIsNotKeptWhole` (S3954), `fleet.TestAPricesPaddingIsNotKept` (S3956). None shows L3507 or S3961 yet.

@@ -5,4 +5,4 @@
 - **Symptom.** Move a home, and at once revoke the token that did so. The home changes region 2 to 3 s after the revocation is confirmed. `customer undo` does take it back.
 - **Cause.** `endTokens` waits only for orders, and a move has none in the token's name.
 - **Proposed fix.** Wait for the token's moves too.
-- **Test.** None shows it yet.
+- **Test.** Marked as expected to fail: `apiserver.TestNoMoveOfATokenIsUnderWayOnceItIsRevoked`.
