@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"prearm/internal/core/ledger"
@@ -47,5 +48,32 @@ func TestAStepMovesDownWhereItsDentKeepsARegionShort(t *testing.T) {
 	d := newDecision(&a, &others, Budget{Product: contract.Droop, Target: 100_000, Limit: 100_000}, 0, 0)
 	if level := d.flatten(6000); level <= 12 {
 		t.Errorf("it stays at level %d", level)
+	}
+}
+
+// Promise 5, V5600. A budget has shrunk, and its loads check in one by one. The region may be cut off after any of them.
+func TestTheStepsThatAreRenewedFitASmallerLineInAnyOrder(t *testing.T) {
+	const line, watts = 20_000, 3000
+	b := Budget{Product: contract.Droop, Target: 35_000, Limit: 35_000, Over: true}
+	for seed := range uint64(100) {
+		levels := []plan.Level{2, 5, 8, 11, 23}
+		planned := ledger.Sum{Total: line + 4*watts, Line: line} // without the one that checks in
+		for _, level := range levels {
+			planned.Steps[level] += watts
+		}
+		renewed := ledger.Sum{Total: line, Line: line}
+		for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(len(levels)) {
+			a := ledger.Account{Switched: true, Offer: watts}
+			a.Held.Curve = plan.Curve{Watts: watts, Level: levels[i]}
+			planned.Steps[levels[i]] -= watts
+			d := newDecision(&a, &ledger.Totals{Planned: planned}, b, 0, 0)
+			level := d.flatten(watts)
+			planned.Steps[level] += watts
+			renewed.Steps[level] += watts
+			renewed.Total += watts
+			if needs := renewed.Needs(b.Product); needs > b.ceiling() {
+				t.Fatalf("seed %d: with the step of level %d at %d, the renewed plans need %d W, and the ceiling is %d W", seed, levels[i], level, needs, b.ceiling())
+			}
+		}
 	}
 }
