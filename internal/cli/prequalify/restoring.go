@@ -14,6 +14,10 @@ import (
 // longestGap is the longest that a test of energy may go without a reading of the restoring. That ramps over five minutes.
 const longestGap = time.Minute
 
+// lastLook is how long before a test's end its last reading is taken. Each home ends the test by its own clock, and at once checks
+// in with no restoring. A reading that had some of those would look like a fall within the test.
+const lastLook = 10 * time.Second
+
 // A restoringLog is a region's restoring as its telemetry showed it. No report has that, since it is part of the baseline.
 // It has at most one reading for each watchInterval of a test.
 type restoringLog []restoringReading
@@ -28,11 +32,17 @@ type restoringReading struct {
 func (l *restoringLog) read(ctx context.Context, p *Player, test api.Test) {
 	t, err := p.Client.Telemetry(ctx)
 	i := slices.IndexFunc(t.Regions, func(r api.RegionTelemetry) bool { return r.Region == test.Region && r.Whole })
-	if err != nil || i < 0 {
+	if err == nil && i >= 0 {
+		l.add(test, t.Time, &t.Regions[i])
+	}
+}
+
+func (l *restoringLog) add(test api.Test, now time.Time, r *api.RegionTelemetry) {
+	if test.End.Sub(now) < lastLook {
 		return
 	}
-	if at := t.Time.Sub(test.Start) - t.Regions[i].BaselineAge.Duration(); len(*l) == 0 || at > (*l)[len(*l)-1].at {
-		*l = append(*l, restoringReading{at, t.Regions[i].Restoring})
+	if at := now.Sub(test.Start) - r.BaselineAge.Duration(); len(*l) == 0 || at > (*l)[len(*l)-1].at {
+		*l = append(*l, restoringReading{at, r.Restoring})
 	}
 }
 
