@@ -8,5 +8,6 @@
   So the new load counted as delivered until the hand-back was overdue. If noise called for 7 W again before then, the old baseline stood for the whole of that response. Plain homes have no slow batteries.
 - **Fix.** Only a draw that a setpoint of the last few seconds could explain is taken for one. The device keeps the largest of those.
 - **Tests.** `device.TestASlowBatteryIsNotPaidForItsHomesKettle` fails without the fix. `TestASlowBatteryIsPaidUntilItHasObeyedEveryCommand` fails if the allowance for slow batteries is just deleted.
+  The schedule Continuous 59 showed it too: a response of 6 W was settled for 34.6 J of 25. With the fix alone, the same play settles 24.7.
 - **Cost.** 24 bytes in a device. Homes need the new agent, and records that are saved stay as they are.
 - **What is left.** A rise of load that is smaller than a setpoint of the last few seconds looks like that setpoint. [No reading can show it](../../docs/baseline.md#what-no-reading-can-show) before the hand-back is overdue.

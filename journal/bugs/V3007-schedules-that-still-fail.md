@@ -2,7 +2,7 @@
 
 - **Status.** Open
 - **Found by** [sweeps of new seeds](../new-seeds.md), which has what was traced and tried. None breaks a promise.
-- **Test.** Nine such schedules were kept where CI did not play them, so a broken promise in one would have gone unseen. All are in CI now. GivenUp 6200002 passes, as does HandOver 6200024 under [V1602's rule](V1602-a-region-with-no-power-is-short.md). Site 6200003 is marked as V1190.
+- **Test.** Nine such schedules were kept where CI did not play them, so a broken promise in one would have gone unseen. All are in CI now. GivenUp 6200002 shows [K65](K65-a-restored-fleet-holds-too-little.md) under some orders. HandOver 6200024 passes under [V1602's rule](V1602-a-region-with-no-power-is-short.md). Site 6200003 is marked as V1190.
 
 | bug | schedule | under orders 1 to 3 | its mark | cause |
 |---|---|---|---|---|

@@ -29,3 +29,24 @@ func TestALenderWaitsForNoLargeLoadOfItsBorrower(t *testing.T) {
 		t.Errorf("a battery keeps %d W and the car gets no share, so the lender waits", kept.Watts)
 	}
 }
+
+// A car that is too slow for droop waits until its region is covered. Its own step fills the line, so no battery can be raised.
+func TestALoadThatWaitsToHandOverLeavesRoomToCoverItsRegion(t *testing.T) {
+	if known.Bug(t, "V5601", "so it waits for ever") {
+		return
+	}
+	rest := ledger.Sum{Total: 22_808, Line: 20_808}
+	rest.Steps[23] = 2_000
+	others := ledger.Totals{Planned: rest, Floor: rest, Leased: rest, Ceiling: rest, Offered: 80_000, Fillable: 80_000}
+	others.ByShape[plan.Line] = rest
+	car := ledger.Account{Switched: true, Offer: 7_360}
+	car.Held.Curve = plan.Curve{Watts: 7_360, Level: 18}
+	b := Budget{Product: contract.Droop, Target: 31_500, Limit: 31_500}
+
+	got, _ := HandOver(&car, &others, b)
+	rest.Steps[got.Level] += got.Watts
+	rest.Total += got.Watts
+	if most := rest.Total + b.ceiling() - rest.Needs(b.Product); most < b.Target.Percent(coveredAt) {
+		t.Errorf("beside its step at level %d the plans can come to only %d W, so it waits for ever", got.Level, most)
+	}
+}
