@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -173,10 +172,14 @@ func (s *State) declareContinuous(x *ContinuousDeclaration) (string, *Refusal) {
 // replicated state, so its sum is of integers: processors round a sum of products of floats differently.
 func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
 	var rows strings.Builder
-	span, sold := results[0].Period, new(big.Int)
+	const hour = int64(time.Hour / time.Millisecond)
+	var wattHours, wattMillis int64 // apart, so that no sale overflows either
+	span := results[0].Period
 	for i, r := range results {
 		span.From, span.To = min(span.From, r.From), max(span.To, r.To)
-		sold.Add(sold, new(big.Int).Mul(big.NewInt(int64(r.Share)), big.NewInt(int64(max(r.To-max(r.From, now), 0)))))
+		lasts := int64(max(r.To-max(r.From, now), 0))
+		wattMillis += int64(r.Share) * (lasts % hour)
+		wattHours, wattMillis = wattHours+int64(r.Share)*(lasts/hour)+wattMillis/hour, wattMillis%hour
 		if i > 0 && r.Period == results[i-1].Period {
 			rows.WriteString(", ")
 		} else {
@@ -186,8 +189,8 @@ func describeResults(results []contract.ContinuousSale, now unit.UTC) string {
 			fmt.Fprintf(&rows, " (%s)", r.Price)
 		}
 	}
-	hours := new(big.Rat).SetFrac(sold, big.NewInt(int64(unit.Megawatt)*time.Hour.Milliseconds()))
-	return fmt.Sprintf("%d results for %v, from %v to %v, of %s MW hours%s", len(results), results[0].Product, span.From, span.To, hours.FloatString(3), &rows)
+	kWh := (wattHours + 500) / 1000
+	return fmt.Sprintf("%d results for %v, from %v to %v, of %d.%03d MW hours%s", len(results), results[0].Product, span.From, span.To, kWh/1000, kWh%1000, &rows)
 }
 
 // keepContinuous gives a config that has just been made the sales that are yet to end, and files the rest. Nothing
