@@ -24,3 +24,16 @@ spare. We said that the honest remedy would be a second `main` with the agent al
 The fallback carries the same sealed bytes that UDP carries in the open, so TLS is there only to pass a firewall. Checking the certificate would protect nothing more, would put
 the authority in every credential, and would fail on a box that boots without the date. HTTPS starts only after three unanswered sends, about 5 s, since a fleet that all
 shook hands at every election would bring back the cost that [the transport](transport.md) was chosen to avoid. A longer outage still does that, and we have not measured it.
+
+## No template for the owner's page
+
+The fixes of the shared battery and the probe took the stripped program from 13.96 to 14.05 MB, past the 14 that its test allows.
+
+| what we tried | bytes saved |
+|---|---|
+| the standard JSON decoder in the API's client, which is four times as slow for long lists | 41,000 |
+| `sort.Slice` in place of five generic sorts | 53,000 |
+| no `html/template` | 2,650,000 |
+
+A template calls methods by name, so the linker must keep every exported method of every type. `pageview.go` now writes the page. Its lines are constants, and every text in them is escaped.
+For 3,000 drawn statuses it gave the same pages as the template, but for spaces.

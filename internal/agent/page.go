@@ -4,21 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	_ "embed"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"html/template"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
-	"prearm/api"
 	"prearm/protocol/checkin"
 	"prearm/protocol/field"
 	"prearm/protocol/plan"
@@ -50,16 +45,6 @@ func loopback(hostPort string) bool {
 	ip, _ := netip.ParseAddr(host)
 	return host == "localhost" || ip.IsLoopback()
 }
-
-//go:embed page.html
-var pageText string
-
-var pageTemplate = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page").Funcs(template.FuncMap{
-		"kw":     func(w unit.Watts) string { return fmt.Sprintf("%.2f kW", float64(w)/float64(unit.Kilowatt)) },
-		"length": func(s api.Seconds) time.Duration { return s.Duration().Round(time.Second) },
-	}).Parse(pageText))
-})
 
 type page struct {
 	running  context.Context // ends once the agents take no more events
@@ -168,7 +153,8 @@ func (p *page) render(w http.ResponseWriter, r *http.Request, agents []*agent, r
 		w.WriteHeader(http.StatusUnprocessableEntity)
 	}
 	if name := r.URL.Path; refusal != nil || r.Method != http.MethodPost && name != "/status.json" {
-		_ = pageTemplate().ExecuteTemplate(w, name, v) // fails only if the browser has gone
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		_, _ = io.WriteString(w, v.html(name)) // fails only if the browser has gone
 		return
 	}
 	var answer any = v.SiteStatus
