@@ -98,3 +98,20 @@ func TestANewHomesResentTallyIsPaidAfterARestore(t *testing.T) {
 	r.send(1, tally)
 	r.wantWeights(0, 0, 3000)
 }
+
+// Line 559. The home spends a minute in each of twelve shards, and sends no tally meanwhile.
+func TestAHomeThatMovesManyTimesEarnsWhereItWas(t *testing.T) {
+	if known.Bug(t, "K3011", "minute would earn in shard") {
+		return
+	}
+	r := newRig(t, 1, 1)
+	for shard := range checkin.ShardID(12) {
+		r.runUntil(time.Duration(shard+1) * time.Minute)
+		r.book.Adopt(0, r.book.Pack(0, shard+1), &r.log)
+	}
+	for shard := range checkin.ShardID(12) {
+		if got := r.book.homes[0].paid.shardAt(noon.Add(time.Duration(shard)*time.Minute + 30*time.Second)); got != shard+1 {
+			t.Errorf("shard %d's minute would earn in shard %d", shard+1, got)
+		}
+	}
+}
