@@ -6,4 +6,3 @@
 - **Cause.** `Shard.replacesHomes` waits for that lease. The backup's `Rooms` are 0, and `Config.move` lends nothing to a shard that is relearning.
 - **Proposed fix.** Drop the two tests of time in `replacesHomes`, which passed when it was tried. Let relearnt plans stay, up to what the backup's schedule now sells.
 - **Test.** Marked as expected to fail: `shard.TestARegionStaysWholeWhileItRelearnsAfterAnAcceptedLoss` (K65), `shard.TestHomesAreReplacedTwoLeasesAfterARestore` (K65). None shows C3412 yet.
-  The schedule GivenUp 6200002 shows K65 under about one order in four, when both of its cars hold shares at the loss. One withdraws with a heater, and the region is 1.6 kW too short for 10 s.

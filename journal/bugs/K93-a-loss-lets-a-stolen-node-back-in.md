@@ -17,4 +17,4 @@ Fixed where a copy of the audit log exists: `cluster decide --audit` has the nod
 
 ## Still open
 
-With no copy of the audit log, an accepted loss lets a stolen node rejoin. The proof above overlooks `authority.json`, in which replacements could be noted. No test is marked for it yet.
+With no copy of the audit log, an accepted loss lets a stolen node rejoin. The proof above overlooks `authority.json`, in which replacements could be noted. `apiserver.TestAStolenNodeStaysOutAfterALossThoughNoAuditLogWasKept` shows it, and is marked as expected to fail.
