@@ -23,6 +23,8 @@ const (
 	lateTime = 1500 * time.Millisecond
 	// After a longer gap in the readings, the shell may have stood still, and not yet have passed on its last command.
 	longestGap = 2 * time.Second
+	// Inverters ignore commands of up to deadbandPercent of their rating, or draw that much for themselves. That is no stall.
+	deadbandPercent = 5
 	// stallLasts is for how long a battery that has stopped short offers no more than it gave.
 	stallLasts = 15 * time.Minute
 )
@@ -223,7 +225,9 @@ func (f *follower) watch(side plan.Side, in *Input, recent, standing Bounds, exp
 	switch {
 	case w.outside && in.Read.Sub(min(w.since, f.levelAt)) >= obeyTime, between >= obeyTime, stuck >= 2*in.followTime():
 		*s = stop{read, in.Read.Add(stallLasts), in.Room[side].Energy <= 0}
-		if standing.towards(side) > 0 && !s.atEnd && !rests {
+		// A larger command has had no time to show yet, while a slight one is among the recent.
+		slight := w.outside && max(-recent.towards(opposite(side)), read) <= in.Rating.Percent(deadbandPercent)
+		if standing.towards(side) > 0 && !s.atEnd && !rests && !slight {
 			f.stalls[side] = stop{reach: max(read, 0), until: s.until}
 		}
 	case read > s.reach+noise, s.atEnd && in.Room[side].Energy > 0:

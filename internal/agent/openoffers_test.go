@@ -23,9 +23,6 @@ func (d deaf) Read(ctx context.Context) (driver.State, error) {
 }
 
 func TestACommandTooSmallToFollowEndsTheOfferOnlyWhileItLasts(t *testing.T) {
-	if known.Bug(t, "H5502", "two minutes after it followed again it offers 0 W") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		h := newSharedHome(t, 60)
 		h.startOn(deaf{h.plant}, 200*ms)
