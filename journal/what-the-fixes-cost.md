@@ -117,3 +117,17 @@ The ranges overlap in every row, so we claim no gain. Other tenants probably slo
 
 **Both commits are slower than [32c9bbfb was](benchmark-runs.md),** which settled in 4.4 and 3.5 s, excluded a home in 2.8 and 3.0, and closed in 4.3. Its exports and strays took about as long as today's, so the machine is probably not the cause.
 That commit was not timed in turn with these, and we have not looked for the cause among the 735 commits between it and 631aee1e.
+
+## The first fixes of format 5
+
+These cost nothing that we could measure, by the same method. On a check-in's path they add a node's generation and its watch for pauses, one bound for a home's two plans, and leases that end with their room.
+Every run kept every promise. The fixes were not timed one by one.
+
+| | 55b9bbf6 | with the fixes |
+|---|---|---|
+| p99 of the wait, s | 0.94, 1.43, 1.08, 0.98 | 1.06, 1.07, 0.92, 0.95 |
+| CPU for each home in the first 5 s, µs | 67, 87, 79, 70 | 73, 75, 63, 64 |
+| a home's two requests in `shard`'s `BenchmarkStorm`, µs | 4.1, 4.9, 4.8, 3.8 | 4.5, 3.9, 4.0, 4.4 |
+| time stolen from the machine in the run, s | 17, 40, 5, 2 | 5, 1, 16, 1 |
+
+The runs differ among themselves by more than a tenth, so a smaller cost would not show.
