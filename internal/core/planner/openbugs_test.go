@@ -30,11 +30,8 @@ func TestALenderWaitsForNoLargeLoadOfItsBorrower(t *testing.T) {
 	}
 }
 
-// A car that is too slow for droop waits until its region is covered. Its own step fills the line, so no battery can be raised.
+// V5601. A car that is too slow for droop waits until its region is covered. Its own step fills the line, so no battery can be raised.
 func TestALoadThatWaitsToHandOverLeavesRoomToCoverItsRegion(t *testing.T) {
-	if known.Bug(t, "V5601", "so it waits for ever") {
-		return
-	}
 	rest := ledger.Sum{Total: 22_808, Line: 20_808}
 	rest.Steps[23] = 2_000
 	others := ledger.Totals{Planned: rest, Floor: rest, Leased: rest, Ceiling: rest, Offered: 80_000, Fillable: 80_000}
