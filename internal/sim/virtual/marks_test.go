@@ -53,6 +53,7 @@ var markedSchedules = map[string]mark{
 	"TestBlockSchedules/6200026":    {bug: "V3007", regions: []string{"north"}, from: 55.3, to: 56, most: 26_000},
 	"TestEmptyingSchedules/5300015": {bug: "V3010", kind: unarmed, regions: []string{"added"}, from: 98, to: 98, most: 16_000},
 	"TestEmptyingSchedules/6200035": {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
+	"TestGivenUpSchedules/6200002":  {bug: "K65", regions: []string{"north"}, from: 63, to: 80.5, most: 1700},
 	"TestGrowthSchedules/6200035":   {bug: "V3008", regions: []string{"north"}, from: 160, to: 161.5, most: 4000},
 	"TestHandOverSchedules/7400013": {bug: "V1603", regions: []string{"south"}, from: 93, to: 100, most: 18_000},
 	"TestHarshSchedules/6200025":    {bug: "V3009", regions: []string{"north"}, from: 106, to: 142, most: 2500},
