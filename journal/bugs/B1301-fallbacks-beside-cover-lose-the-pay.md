@@ -1,6 +1,6 @@
 # B1301: a cut-off region's fallbacks, beside the cover for it, cost a sound fleet pay
 
-Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product hears of them, and aims lower. In a small shard with few batteries it is about 6% less two of its largest loads, as measured for three sizes of load. Beyond 6% [no rule keeps both the pay and the 97%](../tolerance.md#what-no-rule-can-keep). The last half point is a trade-off: most of it is the band in which plans rest, and no narrower one was tried. For both, the warning `fallbacks_beside_plans` says so.
+Fixed, for fallbacks of up to 5.5% of the contract: every shard of the product hears of them, and aims lower. In a small shard with few batteries it is about 6% less two of its largest loads, as measured for three sizes of load. Beyond 6% [no rule keeps both the pay and the 97%](../tolerance.md#what-no-rule-can-keep). The last half point is a trade-off: most of it is the band in which plans rest, and no narrower one was tried. For both, the warning `fallbacks_beside_plans` says so. [Some of it is still open](#still-open).
 
 - **Found by** a tester of the core, on five real nodes with 1,000 simulated batteries, in two runs of two.
 - **Symptom.** A region with a third of the contract was cut off for over a lease. The other covered it, under a `cover_percent` of 50. A dip to 49.5 Hz got 103.8% of the contract, and both regions had a pay factor of 0.81. With `fallback_percent: 0` it got 101.2%, and full pay.

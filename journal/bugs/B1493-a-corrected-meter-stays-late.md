@@ -1,6 +1,6 @@
 # B1493: dips keep a fast meter's error after its clock is set, with no alarm
 
-Fixed. When the meter is set back by up to a minute, the end of the trace moves back by the step, with its open events. [More](../placing-index.md#a-meter-that-is-set).
+Fixed. When the meter is set back by up to a minute, the end of the trace moves back by the step, with its open events. [More](../placing-index.md#a-meter-that-is-set). [Some of it is still open](#still-open).
 If an event that cannot move is too near the end for that, because it is closed or the meter was fast from its first post, dips keep the error until there has been enough calm, as below.
 Each such statement says how late it may be (`maybe_late_s`), which is how far the trace shifted its samples. It says "may", since a right meter that goes slow looks the same.
 The events from before the step say so too, by the first step back after them. An open revision is then outdated, and the next has the figure. A closed one never changes, so the event itself has it as well.

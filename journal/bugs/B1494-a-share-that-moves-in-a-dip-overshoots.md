@@ -1,6 +1,6 @@
 # B1494: a share that moves between regions in a dip costs a sound fleet pay
 
-Fixed, whatever the regions' sizes: growth leaves room for all that the shrinking region gives beyond [the tolerance](../tolerance.md). What is left needs a second dip, [cannot be mended](../tolerance.md#what-no-rule-can-keep), and is warned of by `growth_beside_responses`. It is of [B1309](B1309-a-change-of-product-in-a-dip-overshoots.md)'s kind, and 1a9a2174 has it too.
+Fixed, whatever the regions' sizes: growth leaves room for all that the shrinking region gives beyond [the tolerance](../tolerance.md). What is left needs a second dip, [cannot be mended](../tolerance.md#what-no-rule-can-keep), and is warned of by `growth_beside_responses`. It is of [B1309](B1309-a-change-of-product-in-a-dip-overshoots.md)'s kind, and 1a9a2174 has it too. [Some of it is still open](#still-open).
 
 - **Found by** a tester of that fix, on five real nodes with simulated batteries and no fault, in three runs of three.
 - **Symptom.** Two regions sold 100 kW of `static` each. In a dip, 80 kW were moved from one to the other. The response rose to 103.4%, and the pay factor was 0.89 or 0.90. With no change it was 1.

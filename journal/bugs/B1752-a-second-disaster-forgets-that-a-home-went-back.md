@@ -1,6 +1,6 @@
 # B1752: a second disaster forgets that moved homes had gone back
 
-Fixed where the home's plan shows its region. Otherwise the record says `region_unknown`, once the later copy of the audit log has been confirmed.
+Fixed where the home's plan shows its region. Otherwise the record says `region_unknown`, once the later copy of the audit log has been confirmed. [Some of it is still open](#still-open).
 
 - **Found by** a tester who played an aggregator on five real nodes, just after [B1750](B1750-a-replayed-move-reaches-into-remembered-time.md).
 - **Symptom.** 30 homes were moved from a region of `static` to one of `droop`. An accepted loss forgot that, and they served their first region again for two dips, until the replay had moved them. A backup from before all this was then restored, and both copies of the audit log were confirmed.

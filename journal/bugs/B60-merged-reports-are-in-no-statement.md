@@ -1,6 +1,6 @@
 # Reports that a home merges are in no statement
 
-- **Status.** Said, since it cannot be cured with a disk of any fixed size: the record says `unplaced`, and `prearm strays` lists the energy.
+- **Status.** Said, since it cannot be cured with a disk of any fixed size: the record says `unplaced`, and `prearm strays` lists the energy. [Some of it is still open](#still-open).
 - **Found by** the review of 4872d94, as a claim that the documents took back.
 - **Symptom.** A home whose backlog is full merges those with the least energy. The merged report is saved with its energy, and its records say `unplaced`, so those events are settled short (promise 10).
 - **Proof.** A home that is cut off for *n* dips must keep each one's energy to within 2%, which is at least a bit for each. For a disk of *b* bits and *n* over *b*, two histories that differ in some event leave the same disk. The cluster has heard nothing else, so it settles one of them wrongly.

@@ -1,6 +1,6 @@
 # K16: a load is paid for a moment after it leaves
 
-Unknowable, and said, for up to 0.2 s and one read. No reading shows when it left. All of a load's energy is in `assumed_j` (`agent.TestWhatALoadIsPaidAfterItLeavesIsSaidToBeAssumed`), and no test is marked any more.
+Unknowable, and said, for up to 0.2 s and one read. No reading shows when it left. All of a load's energy is in `assumed_j` (`agent.TestWhatALoadIsPaidAfterItLeavesIsSaidToBeAssumed`), and no test is marked any more. [Some of it is still open](#still-open).
 
 - **Found by** the testers of [H18](H18-idle-load-paid.md) and [H51](H51-faulted-charger-paid.md). It was up to 1 s until [H113](H113-limit-ended-a-response-late.md).
 - **Symptom.** A car that is unplugged in a response is paid until the next reading: 1.4 kJ too much at 7 kW, if reads take no time.

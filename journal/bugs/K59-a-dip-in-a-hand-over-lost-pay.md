@@ -1,6 +1,6 @@
 # K59: a dip in a hand-over lost pay
 
-Fixed. A share for which a region's loads have no sum is refused, with one that they have: see [admission](../admission.md). The marked test is now `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance`.
+Fixed. A share for which a region's loads have no sum is refused, with one that they have: see [admission](../admission.md). The marked test is now `shard.TestARegionOfLikeCarsKeepsWhatItMaySellWithinTheTolerance`. [Some of it is still open](#still-open).
 
 - **Found by** reading [our own account](../full-pay.md), which preferred this to a hole in the reserve.
 - **Symptom.** With one region's homes cut off, a sound static fleet gave 104% in a dip, and lost a quarter of its pay.

@@ -1,6 +1,6 @@
 # K92: solar panels on a battery's inverter move its baseline
 
-Unknowable, and said. The record says `solar_baseline` if the inverter shows a solar port in model 714, or its map says that its power includes the panels' (`sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter`).
+Unknowable, and said. The record says `solar_baseline` if the inverter shows a solar port in model 714, or its map says that its power includes the panels' (`sunspec.TestAnInverterWithSolarPanelsSaysThatTheyShareItsMeter`). [Some of it is still open](#still-open).
 An inverter that has panels and shows neither gets no caveat. Two fixes were tried, and each was wrong elsewhere.
 
 - **Found by** reading. No real inverter has been tried.

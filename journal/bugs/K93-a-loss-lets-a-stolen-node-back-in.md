@@ -1,6 +1,6 @@
 # K93: an accepted loss let a stolen node back in
 
-Fixed where a copy of the audit log exists: `cluster decide --audit` has the nodes refuse the thief before they go on, and then replaces it. With no copy no fix exists, by the proof under *Left*, and the command says so (`cli.TestADecisionSaysWhatItCannotKnow`). The test has lost its mark. The rest of this page is from before that.
+Fixed where a copy of the audit log exists: `cluster decide --audit` has the nodes refuse the thief before they go on, and then replaces it. With no copy no fix exists, by the proof under *Left*, and the command says so (`cli.TestADecisionSaysWhatItCannotKnow`). The test has lost its mark. The rest of this page is from before that. [Some of it is still open](#still-open).
 
 *Then:* Fixed from `device confirm` on. No fix exists for the time before.
 

@@ -1,6 +1,6 @@
 # N400: a damaged log counted as a whole disk
 
-Fixed. An old disk that is whole cannot be seen, so a decision with `--stopped` says that there is a possible gap, in its answer and in the audit log (`apiserver.TestADecisionThatCountsOnTheOtherDisksSaysThatThereIsAPossibleGap`). The rest of this page is from before that.
+Fixed. An old disk that is whole cannot be seen, so a decision with `--stopped` says that there is a possible gap, in its answer and in the audit log (`apiserver.TestADecisionThatCountsOnTheOtherDisksSaysThatThereIsAPossibleGap`). The rest of this page is from before that. [Some of it is still open](#still-open).
 
 *Then:* Fixed.
 

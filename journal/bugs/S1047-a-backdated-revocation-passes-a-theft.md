@@ -1,6 +1,6 @@
 # S1047: a forged revocation that is backdated passes `--stolen-since`
 
-Fixed for a copy that followed the log. For any other it cannot be known, and that is said: a copy notes when it got each entry, and `--stolen-since` names as unvouched each revocation that it may have got from the thief (`cli.TestARestoreSaysWhichRevocationsAThiefMayHaveBackdated`). The rest of this page is from before that.
+Fixed for a copy that followed the log. For any other it cannot be known, and that is said: a copy notes when it got each entry, and `--stolen-since` names as unvouched each revocation that it may have got from the thief (`cli.TestARestoreSaysWhichRevocationsAThiefMayHaveBackdated`). The rest of this page is from before that. [Some of it is still open](#still-open).
 
 *Then:* Fixed for a copy that `prearm audit copy --follow` kept. Open for any other, where no fix is possible.
 
