@@ -1,6 +1,6 @@
 # Testing the clients and connectors, at format 5
 
-At 0dd0e39b, a tester ran real agents and meters against real nodes, with scripted equipment. That found H5100 to H5107, which are among [the bugs](bugs/README.md). Four are in the Modbus line, and no real equipment was used.
+Just after format 5 was opened, a tester ran real agents and meters against real nodes, with scripted equipment. That found H5100 to H5107, which are among [the bugs](bugs/README.md). Four are in the Modbus line, and no real equipment was used.
 
 ## What held
 

@@ -1,6 +1,6 @@
 # Testing the operator's tools at format 5
 
-A tester tried backups, restores, exports, upgrades and `cluster replace` at 0dd0e39b, on five real nodes on one machine. The old release was 0.3.0.
+A tester tried backups, restores, exports, upgrades and `cluster replace` just after format 5 was opened, on five real nodes on one machine. The old release was 0.3.0.
 
 ## What broke
 

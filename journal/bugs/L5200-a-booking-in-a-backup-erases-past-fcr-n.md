@@ -1,7 +1,7 @@
 # L5200: a booking during a backup erases the FCR-N sales that had ended
 
 - **Status.** Mended
-- **Found by** a tester of the operator's tools, at 0dd0e39b, on five real nodes with no fault.
+- **Found by** a tester of the operator's tools, just after format 5 was opened, on five real nodes with no fault.
 - **Symptom.** A sale of FCR-N had ended, and had earned 158.87 EUR. Tomorrow's sale was booked while a backup was being downloaded. Once that backup was restored, `prearm pay` had no line for FCR-N, and no caveat about it. No command declares a past sale of FCR-N. It showed in 2 runs of 2. With the booking just before the backup, the revenue was kept.
 - **Promise.** A backup restores all that was confirmed before it, and a past sale goes on earning the same.
 - **Steps.**

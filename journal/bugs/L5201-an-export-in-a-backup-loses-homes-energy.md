@@ -1,7 +1,7 @@
 # L5201: an export during a backup loses each home's energy
 
 - **Status.** Open
-- **Found by** a tester of the operator's tools, at 0dd0e39b, on five real nodes with no fault.
+- **Found by** a tester of the operator's tools, just after format 5 was opened, on five real nodes with no fault.
 - **Symptom.** A closed statement gave energy to 15 homes. It was exported while a backup was being downloaded. Once that backup was restored, the month's `energy.csv` had one row in their place, with the sum and no device. It showed in 2 runs of 2. With the export just before the backup, all 15 rows were kept.
 - **Promise.** A backup restores all that was confirmed before it. Homes' parts of pay are kept for 13 months, even if their reports are deleted.
 - **Steps.**

@@ -1,7 +1,7 @@
 # L5202: a price that is set during a backup is backdated
 
 - **Status.** Mended
-- **Found by** a tester of the operator's tools, at 0dd0e39b, on five real nodes with no fault.
+- **Found by** a tester of the operator's tools, just after format 5 was opened, on five real nodes with no fault.
 - **Symptom.** A region had earned 25.26 EUR. Its price and the cut were changed while a backup was being downloaded. Once that backup was restored, the time before it was paid at the new price, which gave 0.00 EUR. It showed in 2 runs of 2. With the change just before the backup, the revenue was kept.
   Booking tomorrow's block does it too. A block that had ended, and differed from the standing contract only in its price, was lost: 122.53 EUR became 25.30, and a second run was alike.
 - **Promise.** A backup restores all that was confirmed before it, and a past sale goes on earning the same.

@@ -1,7 +1,7 @@
 # L5203: the commit of an upgrade can fill every disk
 
 - **Status.** Open
-- **Found by** a tester of the operator's tools, at 0dd0e39b, on five real nodes that were upgraded from 0.3.0.
+- **Found by** a tester of the operator's tools, just after format 5 was opened, on five real nodes that were upgraded from 0.3.0.
 - **Symptom.** Each node had 617 MB free, and the fleet had 100,000 devices and 170 statements. `prearm cluster commit-upgrade` was accepted. About 90 s later all five nodes had stopped with "no space left on device". The new version stopped again when it was started, and the old one refused the folders. It showed in 2 runs of 2. With larger disks the upgrade finished.
   `disk_low` was raised in these runs, but it says nothing of an upgrade, and comes only under 5 GB. The commit took about 40 bytes for each device in each revision, on every disk, though these devices had no reports. At that rate thirteen months of twenty events a day need 75 GB for 240,000 homes. That is more than their reports take, and the two together pass the chart's 100 GiB. The guide mentions neither the room nor the time, in which nothing can be settled.
 - **Promise.** An upgrade loses nothing, and disarms nobody.
