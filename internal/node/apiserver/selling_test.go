@@ -22,6 +22,7 @@ func TestAStoodDownRegionHoldsNothingOfWhatItSold(t *testing.T) {
 		w.ok(w.SetTimeZone(w.ctx, "Europe/Stockholm"))
 		homes := w.armedFleet()
 		w.live(homes, 2*lease)
+		armed := must(w.Capacity(w.ctx)).Regions[1].Armed
 		must(w.SetArmed(w.ctx, false, "coast"))
 		w.live(homes, 2*lease)
 		c := must(w.Capacity(w.ctx))
@@ -35,8 +36,11 @@ func TestAStoodDownRegionHoldsNothingOfWhatItSold(t *testing.T) {
 		for _, h := range must(w.Holders(w.ctx, month, "coast", "")).Homes {
 			seen += h.Held
 		}
-		// It held 10 kW, and a little more, for a minute and a little more: 167 Wh.
-		if sum := pay.Sum(m.Hours, "coast"); m.From.UTC().Hour() != 23 || *sum.Sold < 333 || *sum.Held < 167 || *sum.Held > 200 || *sum.Payable != *sum.Held || seen/3600 < 160 || seen/3600 > 240 {
+		// It held 10 kW, and a little more, for a minute and a little more: 167 Wh. All of that is payable, but
+		// for what it held above its sale, which makes up for no later time. Both figures are in whole watt-hours.
+		sum := pay.Sum(m.Hours, "coast")
+		due := *sum.Held * int64(share) / int64(armed)
+		if off := *sum.Payable - due; m.From.UTC().Hour() != 23 || *sum.Sold < 333 || *sum.Held < 167 || *sum.Held > 200 || off < 0 || off > 1 || seen/3600 < 160 || seen/3600 > 240 {
 			w.Errorf("from %v the coast sold %d Wh and held %d, of which %d is payable; its homes were seen to hold %d", m.From, *sum.Sold, *sum.Held, *sum.Payable, seen/3600)
 		}
 
