@@ -178,6 +178,8 @@ type watch struct {
 	// A battery that lags or ramps is always at a command or moving. between is where this one stood still that was neither,
 	// and stuck where it stayed at an old command, for all that it was told to go further.
 	between, stuck plateau
+	// pressed is where it stood still under commands that were too large to ignore.
+	pressed plateau
 	// against is when it was last read to go the other way.
 	against unit.Instant
 }
@@ -222,11 +224,17 @@ func (f *follower) watch(side plan.Side, in *Input, recent, standing Bounds, exp
 		}
 	}
 	between, stuck := w.between.take(read, noise, stood[0]), w.stuck.take(read, noise, stood[1])
+	deadband := in.Rating.Percent(deadbandPercent)
+	if -standing.towards(opposite(side)) > deadband {
+		w.pressed.take(read, noise, stood[0]+stood[1])
+	} else {
+		w.pressed.take(read, noise, 0)
+	}
 	switch {
 	case w.outside && in.Read.Sub(min(w.since, f.levelAt)) >= obeyTime, between >= obeyTime, stuck >= 2*in.followTime():
 		*s = stop{read, in.Read.Add(stallLasts), in.Room[side].Energy <= 0}
-		// A larger command has had no time to show yet, while a slight one is among the recent.
-		slight := w.outside && max(-recent.towards(opposite(side)), read) <= in.Rating.Percent(deadbandPercent)
+		// A larger command has had no time to show yet, while a slight one is among the recent, unless it has been failed again and again.
+		slight := w.outside && max(-recent.towards(opposite(side)), read) <= deadband && w.pressed.lasted < in.followTime()
 		if standing.towards(side) > 0 && !s.atEnd && !rests && !slight {
 			f.stalls[side] = stop{reach: max(read, 0), until: s.until}
 		}

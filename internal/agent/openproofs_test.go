@@ -41,9 +41,6 @@ func (p spent) Read(ctx context.Context) (driver.State, error) {
 }
 
 func TestSmallCommandsExcuseNoFailureOfLargeOnes(t *testing.T) {
-	if known.Bug(t, "R5701", "once its schedule has ended it offers") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		h := newSharedHome(t, 60)
 		h.startOn(spent{h.plant}, 200*ms)
